@@ -36,6 +36,8 @@ class PlanGenerator {
     scenario_.network =
         network.value_or(kNetworkProfiles.at(random_.DrawIndex(kNetworkProfiles.size())).profile);
     scenario_.admission.min_relays_for_floor_backups = ChooseOption({3, 10});
+    plan_.model.controller_only_viewer_fraction = ChooseOption({0.0, 0.0, 0.3, 1.0});
+    plan_.model.cold_cache_viewer_fraction = ChooseOption({0.0, 0.2});
     return std::move(plan_);
   }
 

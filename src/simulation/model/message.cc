@@ -92,6 +92,25 @@ Lines Describe(const MediaHeaderMessage& header) {
   return {fmt::format("media header clock_us: {}", header.clock.count())};
 }
 
+Lines Describe(const ViewerCallMessage& message) {
+  return {Describe(message.call).front() + (message.requests_media ? " with_media" : "")};
+}
+
+Lines Describe(const MediaReplyMessage& message) {
+  return {Describe(message.reply).front(),
+          message.header ? Describe(*message.header).front() : "media refusal"};
+}
+
+Lines Describe(const RelayedCallMessage& message) {
+  if (message.id == 0) return {};
+  return {fmt::format("call {}: {}", message.id,
+                      message.call ? Describe(*message.call).front() : "cancelled")};
+}
+
+Lines Describe(const RelayedReplyMessage& message) {
+  return {fmt::format("call {}: {}", message.id, Describe(message.reply).front())};
+}
+
 Lines Describe(const MediaDataMessage& data) {
   return {fmt::format("media data rendition: {} source_offset: {} size: {}", data.source.rendition,
                       data.source.offset.count(), data.size.count())};

@@ -36,6 +36,31 @@ struct RelayHeartbeatMessage {
   StreamId stream_id = 0;
 };
 
+// From a viewer to a relay.
+struct ViewerCallMessage {
+  StreamCall call;
+  bool requests_media = false;
+};
+
+// The head of a relay's response to a call, if that response carries the media.
+struct MediaReplyMessage {
+  StreamReply reply;
+  Duration call_time{};                      // See kCallTimeHeader.
+  std::optional<MediaHeaderMessage> header;  // Absent if the relay has refused the media.
+};
+
+// From a relay to a controller. The first message of a connection has the ID 0.
+struct RelayedCallMessage {
+  uint64_t id = 0;
+  std::optional<StreamCall> call;  // Absent: the relay no longer waits for the reply.
+  Duration arrival_time{};         // At the relay, on the world's clock.
+};
+
+struct RelayedReplyMessage {
+  uint64_t id = 0;
+  StreamReply reply;
+};
+
 struct LogAppendMessage {
   std::shared_ptr<const pb::LogBatch> batch;
 };
@@ -49,7 +74,8 @@ using SimulatedMessage =
     std::variant<StreamCall, StreamReply, pb::NodeCommand, pb::NodeMessage, RangeRead,
                  ReadReplyMessage, MediaRequest, MediaRefusal, MediaHeaderMessage, MediaDataMessage,
                  MediaEndMessage, KeepaliveMessage, RelayHeartbeatMessage, LogAppendMessage,
-                 LogReadMessage, Result<LogPage>>;
+                 LogReadMessage, Result<LogPage>, ViewerCallMessage, MediaReplyMessage,
+                 RelayedCallMessage, RelayedReplyMessage>;
 
 // The bytes that occupy a link. Only media does.
 Bytes GetPayloadSize(const SimulatedMessage& message);

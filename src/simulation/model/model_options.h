@@ -16,6 +16,10 @@ struct ModelOptions {
   // A drop of an origin's egress stands for a lack of CPU time, which its probes cannot attribute.
   bool are_origin_drops_cpu_limits = false;
   bool has_ledger_worker = true;  // As in a server; it also enables the fast admission path.
+  // The shares of set-top viewers that call only controllers, as clients of 0.3.0 do, and of those
+  // that learn their relays only from their first call.
+  double controller_only_viewer_fraction = 0;
+  double cold_cache_viewer_fraction = 0;
   // Replaces both retentions of ControllerOptions, which are too long to simulate.
   std::optional<Duration> parked_stream_retention;
 };

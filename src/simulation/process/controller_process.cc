@@ -50,6 +50,9 @@ void ControllerProcess::HandleMessage(SocketId socket, const SimulatedMessage& m
   if (CompleteRequest(socket, &message)) return;
   if (const auto* call = std::get_if<StreamCall>(&message)) return HandleCall(socket, *call);
   node_sockets_.RecordActivity(socket);
+  if (const auto* relayed = std::get_if<RelayedCallMessage>(&message)) {
+    return HandleRelayedCall(socket, *relayed);
+  }
   if (const auto* node_message = std::get_if<pb::NodeMessage>(&message)) {
     core_.HandleNodeMessage(socket, *node_message, now());
   }
@@ -72,11 +75,31 @@ Instant ControllerProcess::Flush() {
 
 void ControllerProcess::HandleCall(SocketId socket, StreamCall call) {
   if (world().network.FindPeer(socket)->group() != kViewersPeer) {
-    return ExecuteCall(call, [this, socket](const auto& reply) { AnswerCaller(socket, reply); });
+    return ExecuteCall(call, [this, socket](const auto& reply) { AnswerCaller({socket}, reply); });
   }
   const NetworkProfile& profile = world().topology.profile();
   call.round_trip = profile.access_round_trip + profile.backbone_round_trip;
-  RouteCall({socket, std::move(call)});
+  RouteCall({{socket},
+             std::move(call),
+             world().clock.now() - world().network.GetReceiveIdleTime(socket)});
+}
+
+void ControllerProcess::HandleRelayedCall(SocketId socket, const RelayedCallMessage& message) {
+  if (message.id == 0) return Send(socket, KeepaliveMessage());
+  const Caller caller{socket, message.id};
+  if (!message.call) {
+    relayed_callers_.erase(caller);
+    return;
+  }
+  relayed_callers_.insert(caller);
+  const Duration path_delay = world().topology.profile().backbone_round_trip / 2;
+  RouteCall(
+      {caller, *message.call, std::min(message.arrival_time + path_delay, world().clock.now())});
+}
+
+bool ControllerProcess::IsWaiting(Caller caller) const {
+  return world().network.FindPeer(caller.socket) != nullptr &&
+         (caller.relayed_call_id == 0 || relayed_callers_.contains(caller));
 }
 
 void ControllerProcess::ExecuteCall(const StreamCall& call, ReplyHandler handler) {
@@ -85,11 +108,11 @@ void ControllerProcess::ExecuteCall(const StreamCall& call, ReplyHandler handler
 }
 
 void ControllerProcess::RouteCall(const RoutedCall& routed) {
-  if (world().network.FindPeer(routed.socket) == nullptr) return;
+  if (!IsWaiting(routed.caller)) return;
   const std::string& leader = core_.leader_name();
   if (leader.empty()) return HandleLeaderReply(routed, nullptr);
   StreamCall call = routed.call;
-  call.forwarding_delay = world().network.GetReceiveIdleTime(routed.socket);
+  call.forwarding_delay = world().clock.now() - routed.arrival_time;
   if (leader == host().name()) {
     return ExecuteCall(call,
                        [this, routed](const auto& reply) { HandleLeaderReply(routed, &reply); });
@@ -98,24 +121,24 @@ void ControllerProcess::RouteCall(const RoutedCall& routed) {
       SendRequest(leader, call, kForwardTimeout, [this, routed](const SimulatedMessage* reply) {
         HandleLeaderReply(routed, std::get_if<StreamReply>(reply));
       });
-  WatchForwardedCall(routed.socket, leader_socket, now());
+  WatchForwardedCall(routed.caller, leader_socket, now());
 }
 
 void ControllerProcess::HandleLeaderReply(RoutedCall routed, const StreamReply* reply) {
   if (reply != nullptr &&
       (!reply->problem || reply->problem->reason != ProblemReason::kNotLeader)) {
-    return AnswerCaller(routed.socket, *reply);
+    return AnswerCaller(routed.caller, *reply);
   }
   if (!routed.deadline) routed.deadline = now() + kTakeoverTimeout;
   if (now() < *routed.deadline) {
     return host().RunAfter(kRoutingRetryDelay, [this, routed] { RouteCall(routed); });
   }
-  AnswerCaller(routed.socket,
+  AnswerCaller(routed.caller,
                {.problem = MakeTransientProblem(ProblemReason::kNotLeader,
                                                 "the shard has no reachable leader")});
 }
 
-void ControllerProcess::WatchForwardedCall(SocketId viewer_socket, SocketId leader_socket,
+void ControllerProcess::WatchForwardedCall(Caller caller, SocketId leader_socket,
                                            Instant contact_time) {
   const SimulatedNetwork& network = world().network;
   const SimulatedHost* leader = network.FindPeer(leader_socket);
@@ -125,17 +148,21 @@ void ControllerProcess::WatchForwardedCall(SocketId viewer_socket, SocketId lead
     contact_time = now();
   }
   if (leader->name() != core_.leader_name() || now() - contact_time > kLeaderReportLifetime ||
-      network.FindPeer(viewer_socket) == nullptr) {
+      !IsWaiting(caller)) {
     CompleteRequest(leader_socket, nullptr);
     return;
   }
   host().RunAfter(kCancellationPollInterval,
-                  [=, this] { WatchForwardedCall(viewer_socket, leader_socket, contact_time); });
+                  [=, this] { WatchForwardedCall(caller, leader_socket, contact_time); });
 }
 
-void ControllerProcess::AnswerCaller(SocketId socket, StreamReply reply) {
-  Send(socket, std::move(reply));
-  Close(socket);
+void ControllerProcess::AnswerCaller(Caller caller, StreamReply reply) {
+  if (caller.relayed_call_id == 0) {
+    Send(caller.socket, std::move(reply));
+    Close(caller.socket);
+  } else if (relayed_callers_.erase(caller) > 0) {
+    Send(caller.socket, RelayedReplyMessage{caller.relayed_call_id, std::move(reply)});
+  }
 }
 
 void ControllerProcess::SendReply(CallId call, StreamReply reply) {

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <set>
+
 #include "controller/core/controller_core.h"
 #include "simulation/process/keepalive_monitor.h"
 #include "simulation/process/requesting_process.h"
@@ -29,10 +31,18 @@ class ControllerProcess final : public RequestingProcess, private ControllerEffe
     ReplyHandler handler;
   };
 
-  // A call that a viewer has sent to this controller.
-  struct RoutedCall {
+  struct Caller {
+    auto operator<=>(const Caller&) const = default;
+
     SocketId socket = 0;
+    uint64_t relayed_call_id = 0;  // 0 unless the socket is a relay's.
+  };
+
+  // A viewer's call that has reached this controller, directly or through a relay.
+  struct RoutedCall {
+    Caller caller;
     StreamCall call;
+    Duration arrival_time{};          // On the world's clock. Without any delay on a relay's path.
     std::optional<Instant> deadline;  // Counts from the first failure.
   };
 
@@ -43,12 +53,14 @@ class ControllerProcess final : public RequestingProcess, private ControllerEffe
   void PublishBatch(std::shared_ptr<const pb::LogBatch> batch) override;
 
   void HandleCall(SocketId socket, StreamCall call);
+  void HandleRelayedCall(SocketId socket, const RelayedCallMessage& message);
+  bool IsWaiting(Caller caller) const;
   void ExecuteCall(const StreamCall& call, ReplyHandler handler);
   // These four do what ShardRouter::RouteToLeader does.
   void RouteCall(const RoutedCall& routed);
   void HandleLeaderReply(RoutedCall routed, const StreamReply* reply);
-  void WatchForwardedCall(SocketId viewer_socket, SocketId leader_socket, Instant contact_time);
-  void AnswerCaller(SocketId socket, StreamReply reply);
+  void WatchForwardedCall(Caller caller, SocketId leader_socket, Instant contact_time);
+  void AnswerCaller(Caller caller, StreamReply reply);
   void CheckIsLogged(std::string_view action, StreamId id, uint64_t generation);
 
   const uint32_t shard_;
@@ -56,6 +68,7 @@ class ControllerProcess final : public RequestingProcess, private ControllerEffe
   KeepaliveMonitor node_sockets_{world().network, host()};
   CallId last_call_id_ = 0;
   std::map<CallId, PendingCall> pending_calls_;
+  std::set<Caller> relayed_callers_;  // Those that wait for a reply.
   ControllerCore core_;
 };
 

@@ -11,8 +11,8 @@ namespace wavelength {
 // What a simulated relay and origin share: their controller connections and link estimators.
 class DataNodeProcess : public SimulatedProcess {
  public:
-  void HandleMessage(SocketId socket, const SimulatedMessage& message) final;
-  void HandleClose(SocketId socket) final;
+  void HandleMessage(SocketId socket, const SimulatedMessage& message) override;
+  void HandleClose(SocketId socket) override;
   Instant Flush() final;
 
  protected:
@@ -29,6 +29,7 @@ class DataNodeProcess : public SimulatedProcess {
 
   virtual DeliveryMeter* GetDeliveryMeter() { return nullptr; }
   virtual void HandleIsolation() {}
+  virtual void HandleLeaderCommand(const std::string& /*controller_name*/) {}
 
   ControllerSession& session() { return session_; }
 

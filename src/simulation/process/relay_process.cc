@@ -32,7 +32,39 @@ RelayProcess::RelayProcess(SimulatedWorld& world, SimulatedHost& host, const Rel
                       {config.egress, config.ingress}),
       resources_(config.buffer_size, host.ingress.goodput, host.egress.goodput,
                  world.cluster.byte_scale),
-      core_({.seed = world.random.DrawBits()}, resources_, *this) {}
+      core_({.seed = world.random.DrawBits()}, resources_, *this),
+      call_forwarder_(
+          world, host, world.cluster.GetShardOfRegion(config.region),
+          [this](SocketId socket, const MediaRequest& request, MediaReplyMessage reply) {
+            media_replies_.emplace(socket, std::move(reply));
+            HandleMediaRequest(socket, request);
+          }) {}
+
+void RelayProcess::HandleMessage(SocketId socket, const SimulatedMessage& message) {
+  if (std::holds_alternative<ViewerCallMessage>(message) || call_forwarder_.OwnsSocket(socket)) {
+    return call_forwarder_.HandleMessage(socket, message);
+  }
+  DataNodeProcess::HandleMessage(socket, message);
+}
+
+void RelayProcess::HandleClose(SocketId socket) {
+  if (call_forwarder_.OwnsSocket(socket)) return call_forwarder_.HandleClose(socket);
+  DataNodeProcess::HandleClose(socket);
+}
+
+void RelayProcess::HandleMediaRequest(SocketId socket, const MediaRequest& request) {
+  stream_ids_by_viewer_[socket] = request.stream_id;
+  core_.HandleMediaRequest(socket, request, now());
+}
+
+bool RelayProcess::SendMediaReply(ViewerConnectionId viewer,
+                                  std::optional<MediaHeaderMessage> header) {
+  const auto entry = media_replies_.extract(viewer);
+  if (!entry) return false;
+  entry.mapped().header = header;
+  Send(viewer, std::move(entry.mapped()));
+  return true;
+}
 
 Instant RelayProcess::FlushData() {
   const int64_t exhaustion_count = core_.counters().pool_exhaustion_count;
@@ -41,7 +73,7 @@ Instant RelayProcess::FlushData() {
   if (exhaustion_count == 0 && core_.counters().pool_exhaustion_count > 0) {
     world().ReportViolation(host().name() + " has exhausted its pool");
   }
-  return next_time;
+  return std::min(next_time, call_forwarder_.Flush());
 }
 
 std::vector<pb::StreamReport> RelayProcess::ExecuteCommand(const pb::NodeCommand& command) {
@@ -54,8 +86,7 @@ void RelayProcess::HandleDataMessage(SocketId socket, const SimulatedMessage& me
     MediaRequest request = std::get<MediaRequest>(message);
     request.arrival_time = now();
     request.age = world().network.GetReceiveIdleTime(socket);
-    stream_ids_by_viewer_[socket] = request.stream_id;
-    return core_.HandleMediaRequest(socket, request, now());
+    return HandleMediaRequest(socket, request);
   }
   if (const auto* heartbeat = std::get_if<RelayHeartbeatMessage>(&message)) {
     core_.HandleViewerHeartbeat(heartbeat->stream_id, now());
@@ -96,7 +127,8 @@ void RelayProcess::AcceptViewer(ViewerConnectionId viewer, const MediaResponse& 
   if (const auto entry = stream_ids_by_viewer_.find(viewer); entry != stream_ids_by_viewer_.end()) {
     world().last_media_connections[entry->second] = {viewer};
   }
-  Send(viewer, MediaHeaderMessage{response.clock, response.burst_end_offset});
+  const MediaHeaderMessage header{response.clock, response.burst_end_offset};
+  if (!SendMediaReply(viewer, header)) Send(viewer, header);
   host().RunAfter(0s, [this, viewer] { ProbeViewerHost(viewer); });
 }
 
@@ -109,7 +141,7 @@ void RelayProcess::ProbeViewerHost(ViewerConnectionId viewer) {
 }
 
 void RelayProcess::RefuseViewer(ViewerConnectionId viewer, MediaRefusal refusal) {
-  Send(viewer, refusal);
+  if (!SendMediaReply(viewer, std::nullopt)) Send(viewer, refusal);
   Close(viewer);
 }
 

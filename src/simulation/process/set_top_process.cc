@@ -7,11 +7,28 @@ namespace wavelength {
 
 SetTopProcess::SetTopProcess(SimulatedWorld& world, SimulatedHost& host, const ViewerRequest& play)
     : ViewerProcess(world, host, play),
+      calls_only_controllers_(
+          world.random.DrawBernoulli(world.model.controller_only_viewer_fraction)),
       servers_{controller_names().size(), world.random.DrawIndex(controller_names().size())},
       recorder_(play.viewer, /*is_slow=*/false, now() - world.clock.now()),
       core_(play_call(), servers_, *this, play_call().stream_id) {
+  if (!calls_only_controllers_ &&
+      !world.random.DrawBernoulli(world.model.cold_cache_viewer_fraction)) {
+    servers_.relays = ListRelays(/*includes_stopped=*/true);
+  }
   recorder_.SetCommandTime(play.time);
   core_.Start(now());
+}
+
+RelayList SetTopProcess::ListRelays(bool includes_stopped) const {
+  std::vector<std::string> names;
+  for (const RelayConfig& relay : world().cluster.relays) {
+    if (relay.region == play_call().region &&
+        (includes_stopped || world().hosts.at(relay.name).program() != nullptr)) {
+      names.push_back(relay.name);
+    }
+  }
+  return std::make_shared<const std::vector<std::string>>(std::move(names));
 }
 
 ViewerProcess::Progress SetTopProcess::GetProgress() const {
@@ -35,8 +52,9 @@ void SetTopProcess::HandleMessage(SocketId socket, const SimulatedMessage& messa
     unread_data_.push_back({*data, now() - relay_clock_zero_});
     ReadMedia();
   } else if (const auto* header = std::get_if<MediaHeaderMessage>(&message)) {
-    relay_clock_zero_ = media_request_time_ - header->clock;
-    core_.HandleMediaResponse(header->clock, media_request_time_, now(), header->burst_end_offset);
+    HandleMediaHeader(*header);
+  } else if (const auto* reply = std::get_if<MediaReplyMessage>(&message)) {
+    HandleMediaReply(socket, *reply);
   } else if (std::holds_alternative<MediaEndMessage>(message)) {
     has_media_ended_ = true;
     ReadMedia();
@@ -45,6 +63,22 @@ void SetTopProcess::HandleMessage(SocketId socket, const SimulatedMessage& messa
   } else {
     CompleteRequest(socket, &message);
   }
+}
+
+void SetTopProcess::HandleMediaHeader(const MediaHeaderMessage& header) {
+  relay_clock_zero_ = media_request_time_ - header.clock;
+  core_.HandleMediaResponse(header.clock, media_request_time_, now(), header.burst_end_offset);
+}
+
+void SetTopProcess::HandleMediaReply(SocketId socket, const MediaReplyMessage& message) {
+  const Instant request_time = media_attempt_times_.at(socket) + message.call_time;
+  const SimulatedMessage response = message;
+  reply_media_socket_ = socket;
+  CompleteRequest(socket, &response);
+  if (std::exchange(reply_media_socket_, 0) != 0) return world().network.ResetSocket(socket);
+  if (!message.header) return core_.HandleMediaFailure(MediaFailure::kRejected, now());
+  media_request_time_ = request_time;
+  HandleMediaHeader(*message.header);
 }
 
 // As in StreamClient, only a client that is behind its relay's clock leaves bytes in its socket.
@@ -92,33 +126,66 @@ Instant SetTopProcess::Flush() {
 }
 
 void SetTopProcess::SendCall(const CallAttempt& attempt, const StreamCall& call) {
-  SendRequest(
-      controller_names()[attempt.server.controller_index], call, attempt.timeout,
-      [this, attempt](const SimulatedMessage* reply) {
-        if (reply == nullptr) return core_.HandleCallFailure(attempt, "no reply", now());
-        const auto& answer = std::get<StreamReply>(*reply);
-        if (answer.problem && answer.problem->reason == ProblemReason::kSwitchUnresolved) {
-          world().ReportViolation(host().name() + " named its rendition and got switch_unresolved");
-        }
-        if (relay_.empty()) relay_ = answer.relay;
-        core_.HandleReply(attempt, answer, now());
-      },
+  const CallServer& server = attempt.server;
+  const SocketId socket = SendRequest(
+      server.is_relay() ? server.relay_url : controller_names()[server.controller_index],
+      server.is_relay() ? SimulatedMessage(ViewerCallMessage{call, attempt.requests_media}) : call,
+      attempt.timeout,
+      [this, attempt](const SimulatedMessage* response) { HandleCallResponse(attempt, response); },
       core_.timeouts().GetConnectHedgeDelay());
+  if (attempt.requests_media) {
+    media_attempt_times_[socket] = now() + world().network.GetHandshakeDelay(socket);
+  }
+}
+
+void SetTopProcess::HandleCallResponse(const CallAttempt& attempt,
+                                       const SimulatedMessage* response) {
+  if (response == nullptr) return core_.HandleCallFailure(attempt, "no reply", now());
+  const auto* media_reply = std::get_if<MediaReplyMessage>(response);
+  const StreamReply& reply = media_reply ? media_reply->reply : std::get<StreamReply>(*response);
+  if (reply.problem && reply.problem->reason == ProblemReason::kSwitchUnresolved) {
+    world().ReportViolation(host().name() + " named its rendition and got switch_unresolved");
+  }
+  if (relay_.empty()) relay_ = reply.relay;
+  if (!reply.problem) return core_.HandleReply(attempt, reply, now());
+  // Retry-After has whole seconds, and at least one.
+  Problem problem = *reply.problem;
+  problem.retry_after = std::max(1s, std::chrono::ceil<std::chrono::seconds>(problem.retry_after));
+  core_.HandleReply(attempt, {.problem = std::move(problem)}, now());
+}
+
+void SetTopProcess::CancelMediaAttempts() {
+  for (const auto& [socket, time] : std::exchange(media_attempt_times_, {})) CancelRequest(socket);
+}
+
+// The request follows a reply on its connection, and is not sent over the simulated network.
+void SetTopProcess::RefreshRelayList(const CallServer& /*server*/) {
+  if (calls_only_controllers_) return;
+  const NetworkProfile& profile = world().topology.profile();
+  host().RunAfter(profile.access_round_trip + profile.backbone_round_trip,
+                  [this] { servers_.relays = ListRelays(/*includes_stopped=*/false); });
 }
 
 void SetTopProcess::PreconnectToRelay(const std::string& relay_url) {
   if (relay_url == preconnected_url_ && now() - connect_time_ < kMaxPreconnectionAge) return;
   connect_time_ = now();
   Close(media_socket_);
-  media_socket_ =
-      Connect(relay_url, ConnectionSetup::kHandshake, core_.timeouts().GetConnectHedgeDelay());
+  media_socket_ = Connect(relay_url, TakeIdleConnection(relay_url, kMaxPreconnectionAge),
+                          core_.timeouts().GetConnectHedgeDelay());
   preconnected_url_ = relay_url;
 }
 
 void SetTopProcess::OpenMedia(const StreamReply& location, Bytes offset) {
   relay_ = location.relay;
-  PreconnectToRelay(location.relay_url);
+  const bool has_response = reply_media_socket_ != 0;
+  if (has_response) {
+    Close(std::exchange(media_socket_, std::exchange(reply_media_socket_, 0)));
+  } else {
+    PreconnectToRelay(location.relay_url);
+  }
   preconnected_url_.clear();
+  for (const RelayConfig& relay : world().cluster.relays) CloseIdleConnections(relay.name);
+  if (has_response) return;
   media_request_time_ = now() + world().network.GetHandshakeDelay(media_socket_);
   Send(media_socket_, MediaRequest{location.stream_id, location.generation, offset});
 }

@@ -29,8 +29,8 @@ class SetTopProcess final : public ViewerProcess, private ClientEffects {
   };
 
   void SendCall(const CallAttempt& attempt, const StreamCall& call) override;
-  void CancelMediaAttempts() override {}
-  void RefreshRelayList(const CallServer& /*server*/) override {}
+  void CancelMediaAttempts() override;
+  void RefreshRelayList(const CallServer& server) override;
   void PreconnectToRelay(const std::string& relay_url) override;
   void OpenMedia(const StreamReply& location, Bytes offset) override;
   void SendRelayHeartbeat() override;
@@ -42,10 +42,17 @@ class SetTopProcess final : public ViewerProcess, private ClientEffects {
     RecordEvent(recorder_.TranslateEvent(event));
   }
 
+  RelayList ListRelays(bool includes_stopped) const;
+  void HandleCallResponse(const CallAttempt& attempt, const SimulatedMessage* response);
+  void HandleMediaReply(SocketId socket, const MediaReplyMessage& message);
+  void HandleMediaHeader(const MediaHeaderMessage& header);
   void ReadMedia();
   void RecordEvent(std::optional<ViewerEvent> event);
 
+  const bool calls_only_controllers_;
   ServerDirectory servers_;
+  std::map<SocketId, Instant> media_attempt_times_;  // When each pending attempt left its socket.
+  SocketId reply_media_socket_ = 0;                  // Of the reply that the core is handling.
   ViewerRecorder recorder_;
   std::optional<FrameWalker> frames_;
   std::string relay_;  // Of the last OpenMedia, or else of the admission.
