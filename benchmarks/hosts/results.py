@@ -24,15 +24,17 @@ DOWNLOAD_ATTEMPT_COUNT = 3
 
 
 def download_files(run: Run, hosts_by_name: dict[str, str], directory: Path) -> list[Path]:
-    """Drops the incomplete last line of each file. Returns the files that arrived."""
+    """Drops the incomplete last line of each file. Returns the files that have a line."""
     def fetch_file(name: str) -> bool:
         if not any(download_file(run.host, hosts_by_name[name], f"{run.public_path}/{name}",
                                  directory / name) for _ in range(DOWNLOAD_ATTEMPT_COUNT)):
             print(f"Warning: {hosts_by_name[name]} did not send {name}")
             return False
         with (directory / name).open("r+b") as file:
-            file.truncate(file.read().rfind(b"\n") + 1)
-        return True
+            size = file.truncate(file.read().rfind(b"\n") + 1)
+        if size == 0:
+            (directory / name).unlink()
+        return size > 0
 
     directory.mkdir(parents=True, exist_ok=True)
     with ThreadPoolExecutor(TRANSFER_THREAD_COUNT) as executor:
