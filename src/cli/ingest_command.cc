@@ -110,7 +110,8 @@ CommandAction ConfigureIngest(CLI::App& command) {
   command.add_option("--name", inputs.name, "The name that viewers see");
   command.add_option("--description", inputs.description, "The description that viewers see");
   command.add_flag("--ladder", inputs.is_ladder,
-                   "The files are aligned H.264 renditions of one title: do not re-encode them");
+                   "The files are aligned H.264 renditions of one title, and any separate audio "
+                   "tracks: do not re-encode them");
   command
       .add_option("--remove", options->removed_title_ids, "Remove titles; playing streams finish")
       ->type_name("ID")
@@ -118,6 +119,8 @@ CommandAction ConfigureIngest(CLI::App& command) {
   command.add_flag("--allow-shorter", options->ingest.allows_shorter,
                    "Let a file that states no duration, such as MPEG-TS, end within a frame or "
                    "replace a longer title");
+  command.add_flag("--allow-silent", build.allows_silent,
+                   "Let a ladder have no audio, although its files may be only the video tracks");
   command.add_option("--crf", build.encoder.crf, "Quality of the top rendition; lower is better")
       ->check(CLI::Range(10, 39))
       ->capture_default_str();

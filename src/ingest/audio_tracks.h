@@ -1,5 +1,7 @@
 #pragma once
 
+#include <filesystem>
+#include <span>
 #include <string>
 #include <vector>
 
@@ -21,10 +23,21 @@ struct TitleAudioTrack {
 // Removes the audio tracks that FFmpeg cannot decode, with a warning. Fails if that leaves none.
 Status OmitUndecodableAudio(SourceMedia& source, const IngestObserver& observer);
 
-// Adds an AAC output to `command` for each audio track of the title. `source` is the command's
-// input `input_index`. With `may_copy`, AAC that needs no change is copied.
+struct AudioInput {
+  SourceMedia source;
+  size_t index = 0;  // Among the inputs of the command.
+};
+
+struct AudioOptions {
+  SourceTrack video;                        // Silence extends each track to its start and end.
+  bool may_copy = false;                    // AAC that needs no change is copied.
+  std::filesystem::path scratch_directory;  // Must exist until the command has run.
+};
+
+// Adds an AAC output to `command` for each audio track of the title.
 Result<std::vector<TitleAudioTrack>> AddAudioOutputs(FfmpegCommand& command,
-                                                     const SourceMedia& source, size_t input_index,
-                                                     bool may_copy, const IngestObserver& observer);
+                                                     std::span<const AudioInput> inputs,
+                                                     const AudioOptions& options,
+                                                     const IngestObserver& observer);
 
 }  // namespace wavelength

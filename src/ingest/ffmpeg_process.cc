@@ -16,24 +16,16 @@ namespace {
 constexpr size_t kMaxSummaryLength = 300;
 constexpr const char* kInputFormats =
     "asf,avi,dv,flv,gif,gxf,h264,hevc,ivf,m4v,matroska,mov,mpeg,mpegts,mpegvideo,mxf,nut,ogg,rm,"
-    "wtv,yuv4mpegpipe,aac,flac,mp3,wav,ass,srt,webvtt";
+    "wtv,yuv4mpegpipe,aac,flac,mp3,wav,ac3,eac3,spdif,ass,srt,webvtt";
 
 std::string FormatFileUrl(const std::filesystem::path& path) { return "file:" + path.string(); }
 
-Status ReadLines(int descriptor, const FfmpegCommand::LineVisitor& visit_line) {
-  std::string line;
+Status ReadChunks(int descriptor, const FfmpegCommand::ChunkVisitor& visit_chunk) {
   std::array<char, 1 << 16> buffer{};
   while (const ssize_t size = ::read(descriptor, buffer.data(), buffer.size())) {
     if (size < 0 && errno == EINTR) continue;
     if (size < 0) return MakeSystemError("read from FFmpeg");
-    for (const char byte : std::string_view(buffer.data(), size)) {
-      if (byte == '\n') {
-        visit_line(line);
-        line.clear();
-      } else {
-        line += byte;
-      }
-    }
+    visit_chunk(std::string_view(buffer.data(), size));
   }
   return {};
 }
@@ -51,8 +43,19 @@ FfmpegCommand& FfmpegCommand::AddInput(const std::filesystem::path& path,
   if (arguments_[0] == "ffmpeg") AddArguments({"-dts_delta_threshold", "1e9"});
   if (probe_size)
     AddArguments({"-probesize", std::to_string(probe_size->count()), "-analyzeduration", "1T"});
-  return AddArguments({"-protocol_whitelist", "file", "-format_whitelist", kInputFormats, "-i",
-                       FormatFileUrl(path)});
+  AddArguments({"-protocol_whitelist", "file", "-format_whitelist", kInputFormats, "-i",
+                FormatFileUrl(path)});
+  ++input_count_;
+  inputs_end_ = arguments_.size();
+  return *this;
+}
+
+size_t FfmpegCommand::InsertInput(const std::filesystem::path& path, const std::string& format) {
+  const std::vector<std::string> output_options(arguments_.begin() + inputs_end_, arguments_.end());
+  arguments_.resize(inputs_end_);
+  AddArguments({"-f", format}).AddInput(path);
+  arguments_.insert(arguments_.end(), output_options.begin(), output_options.end());
+  return input_count_ - 1;
 }
 
 FfmpegCommand& FfmpegCommand::AddOutput(const std::filesystem::path& path) {
@@ -60,6 +63,20 @@ FfmpegCommand& FfmpegCommand::AddOutput(const std::filesystem::path& path) {
 }
 
 Result<std::string> FfmpegCommand::Run(const LineVisitor& visit_line) const {
+  std::string line;
+  return RunWithBinaryOutput([&](std::string_view chunk) {
+    for (const char byte : chunk) {
+      if (byte == '\n') {
+        visit_line(line);
+        line.clear();
+      } else {
+        line += byte;
+      }
+    }
+  });
+}
+
+Result<std::string> FfmpegCommand::RunWithBinaryOutput(const ChunkVisitor& visit_chunk) const {
   WL_ASSIGN_OR_RETURN(Pipe output, OpenPipe());
   const FileDescriptor error_file(::memfd_create("ffmpeg-errors", MFD_CLOEXEC));
   if (!error_file) return MakeSystemError("memfd_create");
@@ -69,7 +86,7 @@ Result<std::string> FfmpegCommand::Run(const LineVisitor& visit_line) const {
                                            .output_descriptor = output.writer.get(),
                                            .error_descriptor = error_file.get()}));
   output.writer.reset();
-  WL_RETURN_IF_ERROR(ReadLines(output.reader.get(), visit_line));
+  WL_RETURN_IF_ERROR(ReadChunks(output.reader.get(), visit_chunk));
   const int exit_status = process.WaitForExit();
   WL_ASSIGN_OR_RETURN(std::string messages,
                       ReadFile(fmt::format("/proc/self/fd/{}", error_file.get())));
@@ -81,6 +98,16 @@ Result<std::string> FfmpegCommand::Run(const LineVisitor& visit_line) const {
   if (exit_status == 0) return messages;
   return MakeError(ErrorCode::kIo, "{} exited with status {}: {}", arguments_[0], exit_status,
                    SummarizeFfmpegErrors(messages));
+}
+
+Result<std::set<size_t>> ListNonEmptyOutputs(FfmpegCommand& command) {
+  std::set<size_t> indexes;
+  WL_RETURN_IF_ERROR(command.AddArguments({"-nostdin", "-f", "framecrc", "pipe:1"})
+                         .Run([&](std::string_view line) {
+                           if (const auto index = ParseFfmpegNumber(line))
+                             indexes.insert(static_cast<size_t>(*index));
+                         }));
+  return indexes;
 }
 
 Result<std::map<std::string, std::string>> ProbeVideoEntries(const std::filesystem::path& path,
@@ -124,7 +151,8 @@ std::optional<FrameListParser::Frame> FrameListParser::ParseLine(std::string_vie
   }
   const auto index = static_cast<int>(get_number(0));
   return Frame{index, FromSeconds(get_number(2) * time_bases_[index]),
-               FromSeconds(get_number(3) * time_bases_[index])};
+               FromSeconds(get_number(3) * time_bases_[index]),
+               Bytes(fields.size() > 4 ? static_cast<int64_t>(get_number(4)) : 0)};
 }
 
 std::optional<double> ParseFfmpegNumber(std::string_view text) {

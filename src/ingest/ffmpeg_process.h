@@ -4,6 +4,7 @@
 #include <functional>
 #include <map>
 #include <optional>
+#include <set>
 #include <string>
 #include <string_view>
 #include <vector>
@@ -17,6 +18,7 @@ namespace wavelength {
 class FfmpegCommand {
  public:
   using LineVisitor = std::function<void(std::string_view)>;
+  using ChunkVisitor = std::function<void(std::string_view)>;
 
   explicit FfmpegCommand(std::string program) : arguments_{std::move(program), "-v", "error"} {}
 
@@ -25,15 +27,24 @@ class FfmpegCommand {
   // No file name is taken for an option or a URL, and no input may refer to another file, as a
   // playlist does. A `probe_size` extends the part in which FFmpeg looks for tracks.
   FfmpegCommand& AddInput(const std::filesystem::path& path, std::optional<Bytes> probe_size = {});
+  // Adds an input after the others, although output options may follow those. Returns its index.
+  size_t InsertInput(const std::filesystem::path& path, const std::string& format);
   FfmpegCommand& AddOutput(const std::filesystem::path& path);
 
   // Passes each line of standard output to `visit_line`. Returns the error messages that the
   // program printed although it succeeded.
   Result<std::string> Run(const LineVisitor& visit_line = [](std::string_view) {}) const;
+  // The same, with standard output in chunks of any size.
+  Result<std::string> RunWithBinaryOutput(const ChunkVisitor& visit_chunk) const;
 
  private:
   std::vector<std::string> arguments_;
+  size_t input_count_ = 0;
+  size_t inputs_end_ = 0;  // The index in `arguments_` after the last input.
 };
+
+// Runs `command`, and returns the indexes of the mapped streams for which it produces a packet.
+Result<std::set<size_t>> ListNonEmptyOutputs(FfmpegCommand& command);
 
 // The values of ffprobe's `-show_entries` for the file and its first video stream, by name.
 Result<std::map<std::string, std::string>> ProbeVideoEntries(const std::filesystem::path& path,
@@ -53,6 +64,7 @@ class FrameListParser {
     int stream_index = 0;
     Duration time{};
     Duration duration{};
+    Bytes size;
   };
 
   // Absent for a line of the header.

@@ -13,6 +13,7 @@
 #include "base/table_reader.h"
 #include "ingest/equivalent_names.h"
 #include "ingest/source_probe.h"
+#include "ingest/subtitle_files.h"
 
 namespace wavelength {
 namespace {
@@ -30,8 +31,6 @@ constexpr auto kMediaExtensions = std::to_array<std::string_view>(
 constexpr auto kSecondaryExtensions = std::to_array<std::string_view>(
     {".3g2", ".dif", ".divx", ".dvr-ms", ".f4v", ".h264", ".hevc", ".ismv", ".m1v", ".m2p", ".m2t",
      ".mod", ".mpe", ".mpv",  ".ogm",    ".qt",  ".rm",   ".rmvb", ".tod",  ".trp", ".vro"});
-constexpr auto kSubtitleExtensions =
-    std::to_array<std::string_view>({".ass", ".srt", ".ssa", ".vtt"});
 
 bool HasExtension(const fs::path& path, std::span<const std::string_view> extensions) {
   return std::ranges::count(extensions, boost::to_lower_copy(path.extension().string())) > 0;
@@ -39,6 +38,10 @@ bool HasExtension(const fs::path& path, std::span<const std::string_view> extens
 
 bool HasMediaExtension(const fs::path& path) {
   return HasExtension(path, kMediaExtensions) || HasExtension(path, kSecondaryExtensions);
+}
+
+bool IsSubtitleFile(const fs::path& path) {
+  return GetSubtitleFileKind(path) != SubtitleFileKind::kNone;
 }
 
 std::string ReadPrefix(const fs::path& path) {
@@ -207,7 +210,7 @@ class JobCollector {
         RecordError(AddJob({.files = {path}}));
       } else if (HasExtension(path, kSecondaryExtensions)) {
         secondary_files_.push_back(path);
-      } else if (!HasExtension(path, kSubtitleExtensions) && !boost::iends_with(name, ".csv")) {
+      } else if (!IsSubtitleFile(path) && !boost::iends_with(name, ".csv")) {
         CountSkippedFile(path);
       }
     }
@@ -249,6 +252,10 @@ class JobCollector {
           WL_RETURN_IF_ERROR(AddSubtitleFiles(alias, job));
       }
     }
+    // Of two files in one language, the first gets the plain language tag.
+    std::ranges::stable_sort(job.subtitle_files, {}, [](const SubtitleFile& subtitle_file) {
+      return GetSubtitleFileKind(subtitle_file.path);
+    });
     if (const auto [other, is_new] = files_by_title_id_.emplace(job.title_id, file); !is_new) {
       return MakeInvalidArgument("{}: title ID \"{}\" is also that of {}", file.string(),
                                  job.title_id, other->second.string());
@@ -264,7 +271,7 @@ class JobCollector {
     WL_ASSIGN_OR_RETURN(const auto* names, ListDirectory(directory));
     for (auto name = names->lower_bound(prefix); name != names->end() && name->starts_with(prefix);
          ++name) {
-      if (!HasExtension(*name, kSubtitleExtensions)) continue;
+      if (!IsSubtitleFile(directory / *name)) continue;
       const std::string stem = fs::path(*name).stem();
       const std::string tag = stem.substr(std::min(prefix.size(), stem.size()));
       const std::string language = NormalizeLanguageTag(tag);

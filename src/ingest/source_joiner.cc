@@ -218,6 +218,7 @@ Status JoinSourceParts(SourceMedia& source, const fs::path& scratch_directory,
         (source.gaps.empty() ? JoinSegments : CloseGaps)(source, scratch_directory / file_name);
     if (joined) break;
   }
+  if (joined) joined->visible_area = source.visible_area;  // FFmpeg does not copy it.
   WL_ASSIGN_OR_RETURN(source, std::move(joined));
   return {};
 }

@@ -24,12 +24,12 @@ constexpr Bytes kMaxProbeSize = 1_GiB;  // FFmpeg holds it in memory.
 constexpr const char* kProbedEntries =
     "packet=stream_index,codec_type,pts_time,dts_time,duration_time,size,pos,flags:"
     "stream=index,id,codec_name,codec_type,codec_tag_string,width,height,field_order,pix_fmt,"
-    "sample_aspect_ratio,"
+    "sample_aspect_ratio,profile,sample_rate,r_frame_rate,"
     "color_primaries,color_transfer,color_space,color_range,channels,channel_layout,start_time,"
-    "duration,nb_frames,time_base,has_b_frames:stream_tags=language:"
+    "duration,nb_frames,time_base,has_b_frames:stream_tags=language,timecode,data_type:"
     "stream_disposition=default,attached_pic,visual_impaired,descriptions,hearing_impaired,comment:"
     "stream_side_data=displaymatrix,dv_profile,dv_bl_signal_compatibility_id:"
-    "format=format_name,start_time,duration";
+    "format=format_name,start_time,duration:format_tags=timecode";
 
 // The value of `key` in a line of ffprobe's compact format; empty if absent.
 std::string_view GetEntry(std::string_view line, std::string_view key) {
@@ -41,6 +41,13 @@ std::string_view GetEntry(std::string_view line, std::string_view key) {
 
 double GetNumber(std::string_view line, std::string_view key) {
   return ParseFfmpegNumber(GetEntry(line, key)).value_or(0);
+}
+
+// Of an entry such as "30000/1001".
+double GetFraction(std::string_view line, std::string_view key) {
+  const std::string_view value = GetEntry(line, key);
+  return GetNumber(line, key) /
+         std::max(1.0, ParseFfmpegNumber(value.substr(value.find('/') + 1)).value_or(1));
 }
 
 // Empty if the file does not specify it.
@@ -155,9 +162,7 @@ Duration GetStatedDuration(const ProbeOutput& output) {
   for (const std::string& line : output.stream_lines | std::views::values) {
     if (GetEntry(line, "codec_type") != "video") continue;
     if (GetNumber(line, "nb_frames") == kUnknownAviFrameCount) return {};
-    const std::string_view time_base = GetEntry(line, "time_base");
-    seconds = GetNumber(line, "nb_frames") * GetNumber(line, "time_base") /
-              ParseFfmpegNumber(time_base.substr(time_base.find('/') + 1)).value_or(1);
+    seconds = GetNumber(line, "nb_frames") * GetFraction(line, "time_base");
   }
   return FromSeconds(seconds);
 }
@@ -171,7 +176,9 @@ Status CheckComplete(const ProbeOutput& output, const std::string& messages) {
     end = std::max(end, track.end);
   const Duration stated_duration = GetStatedDuration(output);
   // FFmpeg estimates the duration of these formats, which state none.
-  const bool is_estimated = format == "mpeg" || format == "mpegvideo";
+  static const std::set<std::string_view> kEstimatedFormats{"aac", "ac3",  "eac3",
+                                                            "mp3", "mpeg", "mpegvideo"};
+  const bool is_estimated = kEstimatedFormats.contains(format);
   if (!is_estimated && end + output.max_packet_interval + kDurationTolerance < stated_duration) {
     return MakeInvalidArgument("the file is truncated: it states {:.1f} s but ends after {:.1f} s",
                                ToSeconds(stated_duration), ToSeconds(end));
@@ -253,6 +260,20 @@ Status CheckOneProgram(const ProbeOutput& output, const SourceMedia& media) {
       stream_indexes_by_program.begin()->first);
 }
 
+// MPEG-TS can state a language for each channel, which FFmpeg joins with commas. People who tag
+// other containers use other separators too.
+void SetChannelLanguages(std::string_view tag, SourceTrack& track) {
+  std::vector<std::string> languages;
+  boost::split(languages, tag, boost::is_any_of(",+/"));
+  for (std::string& language : languages)
+    language = NormalizeLanguageTag(boost::trim_copy(language));
+  if (std::ranges::count(languages, languages[0]) == std::ssize(languages)) {
+    track.language = languages[0];
+  } else {
+    track.channel_languages = std::move(languages);
+  }
+}
+
 AudioRole GetAudioRole(std::string_view line) {
   if (GetNumber(line, "disposition:visual_impaired") != 0 ||
       GetNumber(line, "disposition:descriptions") != 0) {
@@ -260,6 +281,16 @@ AudioRole GetAudioRole(std::string_view line) {
   }
   if (GetNumber(line, "disposition:hearing_impaired") != 0) return kHearingImpairedAudio;
   return GetNumber(line, "disposition:comment") != 0 ? kCommentaryAudio : kMainAudio;
+}
+
+// The matrix maps (x, y) to (a x + c y, b x + d y).
+Orientation ParseOrientation(const std::string& matrix) {
+  static const std::regex kRows(R"(0: +(-?\d+) +(-?\d+) .*1: +(-?\d+) +(-?\d+))");
+  std::smatch match;
+  if (!std::regex_search(matrix, match, kRows)) return {};
+  const auto get_entry = [&](int group) { return ParseFfmpegNumber(match.str(group)).value_or(0); };
+  const double a = get_entry(1), b = get_entry(2), c = get_entry(3), d = get_entry(4);
+  return {.is_transposed = a == 0, .reverses_x = a + c < 0, .reverses_y = b + d < 0};
 }
 
 DisplayProperties GetDisplayProperties(std::string_view line) {
@@ -271,7 +302,8 @@ DisplayProperties GetDisplayProperties(std::string_view line) {
           .transfer = GetProperty(line, "color_transfer"),
           .matrix = GetProperty(line, "color_space"),
           .range = GetProperty(line, "color_range"),
-          .is_rotated_or_mirrored = !matrix.empty() && !std::regex_search(matrix, kUprightMatrix)};
+          .is_rotated_or_mirrored = !matrix.empty() && !std::regex_search(matrix, kUprightMatrix),
+          .orientation = ParseOrientation(matrix)};
 }
 
 // Such a base layer is in Dolby's IPT color space, and looks green and purple as YCbCr.
@@ -311,8 +343,12 @@ void SelectVideo(SourceMedia& media, const std::vector<SourceTrack>& tracks,
   }
   const std::string& line = get_line(media.video);
   const std::string_view field_order = GetEntry(line, "field_order");
-  media.pixel_count = GetPixelCount(line);
-  media.is_interlaced = field_order.starts_with('t') || field_order.starts_with('b');
+  media.picture_size = {static_cast<int>(GetNumber(line, "width")),
+                        static_cast<int>(GetNumber(line, "height"))};
+  // FFmpeg writes and reads "tb" as top field first, and "bt" as bottom field first.
+  if (field_order.starts_with('t')) media.field_order = FieldOrder::kTopFirst;
+  if (field_order.starts_with('b')) media.field_order = FieldOrder::kBottomFirst;
+  media.frame_rate = GetFraction(line, "r_frame_rate");
   media.reorders_frames = GetNumber(line, "has_b_frames") > 0;
   media.pixel_format = GetProperty(line, "pix_fmt");
   media.display = GetDisplayProperties(line);
@@ -351,23 +387,42 @@ SourceMedia DescribeSource(const ProbeOutput& output) {
     } else if (GetEntry(line, "codec_tag_string") == "stpp") {  // FFmpeg calls it data.
       track.codec = "ttml";
       media.subtitle_tracks.push_back(track);
+    } else if (GetEntry(line, "tag:data_type") == "vbi_vanc_smpte_436M") {
+      track.codec = kAncillaryDataCodec;
+      media.subtitle_tracks.push_back(track);
     } else if (GetEntry(line, "codec_type") == "subtitle") {
       for (const Duration time : times) track.packet_times.push_back(time - file_start);
       media.subtitle_tracks.push_back(track);
     } else if (GetEntry(line, "codec_type") == "audio") {
       track.role = GetAudioRole(line);
+      track.profile = GetProperty(line, "profile");
+      track.sample_rate = static_cast<int>(GetNumber(line, "sample_rate"));
+      SetChannelLanguages(GetEntry(line, "tag:language"), track);
       track.channel_count = static_cast<int>(GetNumber(line, "channels"));
       track.channel_layout = GetProperty(line, "channel_layout");
       media.audio_tracks.push_back(track);
     }
   }
   SelectVideo(media, video_tracks, output);
+  media.timecode = GetEntry(output.format_line, "tag:timecode");
+  for (const std::string& line : output.stream_lines | std::views::values) {
+    if (media.timecode.empty()) media.timecode = GetEntry(line, "tag:timecode");
+  }
   std::ranges::stable_sort(media.audio_tracks, {}, [&](const SourceTrack& track) {
     return std::pair(
         GetNumber(output.stream_lines.at(track.stream_index), "disposition:default") == 0,
         track.role.name != kMainAudio.name);
   });
   return media;
+}
+
+// SMPTE ST 356 (D-10, or IMX) codes lines of the vertical blanking interval above the picture, also
+// in a container that states no visible area.
+std::optional<VisibleArea> FindD10VisibleArea(const SourceMedia& media) {
+  if (media.video.codec != "mpeg2video" || media.pixel_format != "yuv422p") return std::nullopt;
+  if (media.picture_size == PictureSize{720, 608}) return VisibleArea{0, 32, {720, 576}, true};
+  if (media.picture_size == PictureSize{720, 512}) return VisibleArea{0, 26, {720, 486}, true};
+  return std::nullopt;
 }
 
 Result<ProbeOutput> RunProbe(const std::filesystem::path& path, std::optional<Bytes> probe_size) {
@@ -412,6 +467,12 @@ bool SourceMedia::HasLateVideo() const {
       audio_tracks, [this](const SourceTrack& track) { return track.start + 1s < video.start; });
 }
 
+Duration SourceMedia::GetEndTime() const {
+  Duration end = video.end;
+  for (const SourceTrack& track : audio_tracks) end = std::max(end, track.end);
+  return end;
+}
+
 bool SourceMedia::IsRgb() const {
   static const std::regex kRgbFormat("rgb|bgr|gbr|pal8");
   return std::regex_search(pixel_format, kRgbFormat);
@@ -426,7 +487,10 @@ Result<SourceMedia> ProbeSource(const std::filesystem::path& path) {
   SourceMedia media = DescribeSource(output);
   media.path = path;
   media.probe_size = probe_size;
-  if (media.pixel_count == 0) return MakeInvalidArgument("the file has no video track");
+  if (!media.has_video()) return media;
+  WL_ASSIGN_OR_RETURN(media.is_fragmented, IsFragmentedMp4(path, media.format));
+  WL_ASSIGN_OR_RETURN(media.visible_area, ReadVisibleArea(path, media.format, media.picture_size));
+  if (!media.visible_area) media.visible_area = FindD10VisibleArea(media);
   WL_RETURN_IF_ERROR(CheckDolbyVision(output.stream_lines.at(media.video.stream_index)));
   WL_RETURN_IF_ERROR(CheckVideoSpansAllParts(output, media));
   WL_RETURN_IF_ERROR(CheckNoPartIsSkipped(output, media));

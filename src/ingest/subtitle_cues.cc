@@ -4,7 +4,6 @@
 #include <bit>
 #include <boost/algorithm/string.hpp>
 #include <boost/locale/encoding_utf.hpp>
-#include <map>
 #include <optional>
 #include <regex>
 
@@ -25,24 +24,6 @@ std::string ConvertToUtf8(std::string_view contents) {
   contents.copy(reinterpret_cast<char*>(units.data()), 2 * units.size());
   for (char16_t& unit : units) unit = std::rotl<uint16_t>(unit, is_big_endian ? 8 : 0);
   return boost::locale::conv::utf_to_utf<char>(units);
-}
-
-Result<std::vector<std::string>> SplitLines(std::string_view contents) {
-  const std::string text = NormalizeSubtitleText(contents);
-  std::vector<std::string> lines;
-  boost::split(lines, text, boost::is_any_of("\n"));
-  for (size_t index = 0; index < lines.size(); ++index) {
-    std::string& line = lines[index];
-    if (RemoveInvalidUtf8(line) != line || line.find('\0') != std::string::npos) {
-      return MakeInvalidArgument("line {} is not UTF-8; save the file as UTF-8", index + 1);
-    }
-    if (line.size() > kMaxLineLength) {
-      return MakeInvalidArgument("line {} has {} bytes; the limit is {}", index + 1, line.size(),
-                                 kMaxLineLength);
-    }
-    boost::trim(line);
-  }
-  return lines;
 }
 
 // Also true for a malformed one, which must not pass for text.
@@ -66,14 +47,18 @@ std::optional<SubtitleCue> ParseTimingLine(const std::string& line, bool is_webv
   return SubtitleCue{get_time(1), get_time(5), is_webvtt ? match.str(9) : ""};
 }
 
+std::string EscapeCharacter(char character) {
+  if (character == '<') return "&lt;";
+  if (character == '>') return "&gt;";
+  return character == '&' ? "&amp;" : std::string(1, character);
+}
+
 // Keeps WebVTT's tags and character references, drops SubRip's other markup, and escapes the rest.
 std::string ConvertCueText(const std::string& line, bool is_webvtt) {
   static const std::regex kSubRipMarkup(R"(</?font\b[^<>]*>|\{\\[^{}]*\})", std::regex::icase);
   static const std::regex kToken(
       R"((</?[biuBIU]>)|</?(?:[biuc]|ruby|rt)(?:\.[\w.-]+)?>|<(?:v|lang)[ .][^<>]*>|</(?:v|lang)>)"
       R"(|<[\d:]+\.\d{3}>|&(?:[a-zA-Z]{2,8}|#\d+|#x[\da-fA-F]+);|([<>&]))");
-  static const std::map<char, std::string_view> kReferences{
-      {'<', "&lt;"}, {'>', "&gt;"}, {'&', "&amp;"}};
   const std::string text = is_webvtt ? line : std::regex_replace(line, kSubRipMarkup, "");
   std::string result;
   auto position = text.begin();
@@ -83,7 +68,7 @@ std::string ConvertCueText(const std::string& line, bool is_webvtt) {
     if (match[1].matched) {
       result += boost::to_lower_copy(match.str());
     } else if (match[2].matched) {
-      result += kReferences.at(match.str()[0]);
+      result += EscapeCharacter(match.str()[0]);
     } else {
       result += match.str();
     }
@@ -106,13 +91,51 @@ bool IsCueIdentifier(std::span<const std::string> lines, size_t index) {
   return next == following.begin() ? starts_block || is_number : starts_block && is_number;
 }
 
-std::string FormatTime(Duration time) {
-  const std::string hours = time >= 1h ? fmt::format("{:02}:", time / 1h) : "";
-  return fmt::format("{}{:02}:{:02}.{:03}", hours, time / 1min % 60, time / 1s % 60,
-                     time / 1ms % 1000);
+}  // namespace
+
+void CueTextBuilder::AppendText(std::string_view text, TextStyle style) {
+  for (const char character : text) {
+    if (character == '\n') {
+      EndLine();
+    } else if (static_cast<uint8_t>(character) <= ' ') {
+      has_pending_space_ = !text_.empty() && !text_.ends_with('\n');
+    } else {
+      if (style != style_) CloseTags();
+      if (std::exchange(has_pending_space_, false)) text_ += ' ';
+      if (std::exchange(style_, style) != style) {
+        text_ += fmt::format("{}{}{}", style.is_italic ? "<i>" : "", style.is_bold ? "<b>" : "",
+                             style.is_underlined ? "<u>" : "");
+      }
+      text_ += EscapeCharacter(character);
+    }
+  }
 }
 
-}  // namespace
+void CueTextBuilder::EndLine() {
+  CloseTags();
+  has_pending_space_ = false;
+  if (!text_.empty() && !text_.ends_with('\n')) text_ += '\n';
+}
+
+std::string CueTextBuilder::TakeText() {
+  EndLine();
+  return std::exchange(text_, {});
+}
+
+void CueTextBuilder::CloseTags() {
+  const TextStyle style = std::exchange(style_, {});
+  text_ += fmt::format("{}{}{}", style.is_underlined ? "</u>" : "", style.is_bold ? "</b>" : "",
+                       style.is_italic ? "</i>" : "");
+}
+
+void AppendCue(std::vector<SubtitleCue>& cues, SubtitleCue cue) {
+  if (cue.text.empty() || cue.end <= cue.start) return;
+  if (!cues.empty() && cues.back().end == cue.start && cues.back().text == cue.text) {
+    cues.back().end = cue.end;
+  } else {
+    cues.push_back(std::move(cue));
+  }
+}
 
 std::string NormalizeSubtitleText(std::string_view contents) {
   std::string text = ConvertToUtf8(contents);
@@ -121,8 +144,26 @@ std::string NormalizeSubtitleText(std::string_view contents) {
   return std::regex_replace(text, std::regex("\r{1,2}\n|\r"), "\n");
 }
 
+Result<std::vector<std::string>> SplitSubtitleLines(std::string_view contents) {
+  const std::string text = NormalizeSubtitleText(contents);
+  std::vector<std::string> lines;
+  boost::split(lines, text, boost::is_any_of("\n"));
+  for (size_t index = 0; index < lines.size(); ++index) {
+    std::string& line = lines[index];
+    if (RemoveInvalidUtf8(line) != line || line.find('\0') != std::string::npos) {
+      return MakeInvalidArgument("line {} is not UTF-8; save the file as UTF-8", index + 1);
+    }
+    if (line.size() > kMaxLineLength) {
+      return MakeInvalidArgument("line {} has {} bytes; the limit is {}", index + 1, line.size(),
+                                 kMaxLineLength);
+    }
+    boost::trim(line);
+  }
+  return lines;
+}
+
 Result<std::vector<SubtitleCue>> ParseSubtitles(std::string_view contents) {
-  WL_ASSIGN_OR_RETURN(const std::vector<std::string> lines, SplitLines(contents));
+  WL_ASSIGN_OR_RETURN(const std::vector<std::string> lines, SplitSubtitleLines(contents));
   const auto first_line = std::ranges::find_if_not(lines, &std::string::empty);
   if (first_line == lines.end()) return std::vector<SubtitleCue>();
   const bool is_webvtt = first_line->starts_with("WEBVTT");
@@ -157,12 +198,18 @@ Result<std::vector<SubtitleCue>> ParseSubtitles(std::string_view contents) {
   return cues;
 }
 
+std::string FormatCueTime(Duration time) {
+  const std::string hours = time >= 1h ? fmt::format("{:02}:", time / 1h) : "";
+  return fmt::format("{}{:02}:{:02}.{:03}", hours, time / 1min % 60, time / 1s % 60,
+                     time / 1ms % 1000);
+}
+
 std::string FormatWebVtt(std::span<const SubtitleCue> cues, Duration start) {
   std::string output = "WEBVTT\n";
   for (const SubtitleCue& cue : cues) {
     if (cue.end < start) continue;
-    output += fmt::format("\n{} --> {}{}\n{}", FormatTime(std::max(cue.start, start) - start),
-                          FormatTime(cue.end - start), cue.settings, cue.text);
+    output += fmt::format("\n{} --> {}{}\n{}", FormatCueTime(std::max(cue.start, start) - start),
+                          FormatCueTime(cue.end - start), cue.settings, cue.text);
   }
   return output;
 }

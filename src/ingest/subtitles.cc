@@ -7,8 +7,14 @@
 
 #include "base/file.h"
 #include "ingest/ass_markup.h"
+#include "ingest/captions.h"
+#include "ingest/ebu_stl.h"
 #include "ingest/ffmpeg_process.h"
+#include "ingest/packet_reader.h"
 #include "ingest/subtitle_cues.h"
+#include "ingest/subtitle_files.h"
+#include "ingest/subtitle_origin.h"
+#include "ingest/ttml.h"
 #include "media/title_files.h"
 
 namespace wavelength {
@@ -66,8 +72,46 @@ void ExtendEmptyCues(const SourceMedia& source, const SourceTrack& track,
   }
 }
 
-Result<std::vector<SubtitleCue>> ReadSubtitleFile(const std::filesystem::path& path) {
-  WL_ASSIGN_OR_RETURN(const std::string contents, ReadFile(path, kMaxSubtitleFileSize));
+// Each MP4 sample is a document with the track's times, and repeats the cues that span its edges.
+Result<std::vector<SubtitleCue>> ExtractTtmlCues(const SourceMedia& source,
+                                                 const SourceTrack& track,
+                                                 const std::filesystem::path& scratch_directory) {
+  std::vector<std::pair<Duration, std::string>> documents;
+  WL_RETURN_IF_ERROR(ReadPackets(
+      source.path, source.probe_size, track.stream_index, scratch_directory,
+      [&](const SourcePacket& packet) { documents.emplace_back(packet.time, packet.data); }));
+  std::vector<SubtitleCue> cues;
+  for (size_t index = 0; index < documents.size(); ++index) {
+    WL_ASSIGN_OR_RETURN(auto tracks, ParseTtml(documents[index].second));
+    if (tracks.empty()) continue;
+    const Duration end = index + 1 < documents.size() ? documents[index + 1].first : kOpenEnd;
+    for (SubtitleCue& cue : tracks[0].cues) {
+      cue.start = std::max(cue.start, documents[index].first) - source.file_start;
+      cue.end = std::min(cue.end, end) - source.file_start;
+      AppendCue(cues, std::move(cue));
+    }
+  }
+  return cues;
+}
+
+Result<std::vector<SubtitleTrack>> ExtractTracks(const SourceMedia& source,
+                                                 const SourceTrack& track,
+                                                 const std::filesystem::path& scratch_directory) {
+  if (track.codec == "eia_608" || track.codec == kAncillaryDataCodec)
+    return ExtractTrackCaptions(source, track, scratch_directory);
+  if (track.codec != "ttml" && std::ranges::count(kTextCodecs, track.codec) == 0)
+    return MakeInvalidArgument("{} is not a text format that FFmpeg decodes", track.codec);
+  WL_ASSIGN_OR_RETURN(std::vector<SubtitleCue> cues,
+                      track.codec == "ttml" ? ExtractTtmlCues(source, track, scratch_directory)
+                                            : ExtractCues(source.path, source.probe_size,
+                                                          track.stream_index, track.codec));
+  if (track.codec == "mov_text") ExtendEmptyCues(source, track, cues);
+  if (cues.empty()) return std::vector<SubtitleTrack>();
+  return std::vector<SubtitleTrack>{{.cues = std::move(cues)}};
+}
+
+Result<std::vector<SubtitleCue>> ParseWebSubtitles(const std::filesystem::path& path,
+                                                   const std::string& contents) {
   const bool is_ass = boost::iends_with(path.native(), ".ass") ||
                       boost::iends_with(path.native(), ".ssa") ||
                       boost::contains(contents, "[Script Info]");
@@ -80,60 +124,148 @@ Result<std::vector<SubtitleCue>> ReadSubtitleFile(const std::filesystem::path& p
   return ExtractCues(script_file, std::nullopt, 0, "ass");
 }
 
-}  // namespace
+// Returns only tracks that have cues.
+Result<std::vector<SubtitleTrack>> ReadSubtitleFile(const std::filesystem::path& path) {
+  WL_ASSIGN_OR_RETURN(const std::string contents, ReadFile(path, kMaxSubtitleFileSize));
+  SubtitleTrack track;
+  if (GetSubtitleFileKind(path) == SubtitleFileKind::kWeb) {
+    WL_ASSIGN_OR_RETURN(track.cues, ParseWebSubtitles(path, contents));
+  } else if (boost::iends_with(path.native(), ".scc")) {
+    return ParseScc(contents);
+  } else if (!boost::iends_with(path.native(), ".stl")) {
+    return ParseTtml(contents);
+  } else if (IsEbuStl(contents)) {
+    WL_ASSIGN_OR_RETURN(track, ParseEbuStl(contents));
+  } else if (!contents.empty()) {
+    return MakeInvalidArgument("it is not EBU STL; export Spruce subtitles as SubRip");
+  }
+  return track.cues.empty() ? std::vector<SubtitleTrack>() : std::vector{track};
+}
 
-Result<std::vector<std::string>> ConvertSubtitles(std::span<const SourceMedia> sources,
-                                                  std::span<const SubtitleFile> subtitle_files,
-                                                  const std::filesystem::path& output_directory,
-                                                  const IngestObserver& observer) {
-  std::vector<std::string> languages;
-  const auto write_cues = [&](const SourceMedia& source, const std::string& description,
-                              const std::string& language,
-                              std::vector<SubtitleCue> cues) -> Status {
-    if (cues.empty()) {
-      observer.report_warning(description + " is omitted: it is empty or has no cues");
+class SubtitleWriter {
+ public:
+  SubtitleWriter(const SubtitleSources& sources, const std::filesystem::path& output_directory,
+                 const IngestObserver& observer)
+      : sources_(sources), output_directory_(output_directory), observer_(observer) {}
+
+  Status AddFile(const SubtitleFile& file) {
+    const std::string name = file.path.filename();
+    if (GetSubtitleFileKind(file.path) == SubtitleFileKind::kUnsupported) {
+      WarnOfOmission(name, "its format is not supported; export it as WebVTT or TTML");
       return {};
     }
-    for (SubtitleCue& cue : cues) {
-      cue.start = SubtractGaps(cue.start, source.gaps);
-      cue.end = SubtractGaps(cue.end, source.gaps);
+    WL_ASSIGN_OR_RETURN(std::vector<SubtitleTrack> tracks, ReadSubtitleFile(file.path));
+    if (tracks.empty()) WarnOfOmission(name, kNoCues);
+    const SourceMedia& source = sources_.media[0];
+    for (SubtitleTrack& track : tracks) {
+      SubtractSourceGaps(source, track);
+      WL_ASSIGN_OR_RETURN(
+          const SubtitleOrigin origin,
+          FindSubtitleOrigin(track, source, GetStart(source) + sources_.title_duration));
+      if (!origin.warning.empty()) observer_.report_warning(name + ": " + origin.warning);
+      // The file's name states the language of its first track, unless that and others state
+      // theirs.
+      const bool uses_name = &track == tracks.data() && file.language != "und" &&
+                             (tracks.size() == 1 || track.language.empty());
+      WL_RETURN_IF_ERROR(
+          WriteTrack(uses_name ? file.language : NormalizeLanguageTag(track.language), track,
+                     origin.time > 0s ? origin.time : GetStart(source)));
     }
-    // Codec delays start the video imperceptibly late.
-    const Duration start = source.video.start > 200ms ? source.video.start : 0us;
-    std::string name = language;
-    for (int suffix = 2; std::ranges::count(languages, name) > 0; ++suffix) {
-      name = fmt::format("{}-{}", language, suffix);
-    }
-    languages.push_back(name);
-    return WriteFileAtomically(output_directory / GetSubtitleFileName(name),
-                               FormatWebVtt(cues, start), {.sync = false});
-  };
-  for (const SubtitleFile& file : subtitle_files) {
-    const auto cues = ReadSubtitleFile(file.path);
-    if (!cues) return cues.error().WithContext(file.path.filename().string());
-    WL_RETURN_IF_ERROR(write_cues(sources[0], file.path.filename(), file.language, *cues));
+    return {};
   }
-  std::set<std::string> track_languages;
-  for (const SourceMedia& source : sources) {
-    const std::set<std::string> earlier_languages = track_languages;
+
+  Status AddMedia(const SourceMedia& source) {
+    const std::set<std::string> earlier_languages = track_languages_;
     for (const SourceTrack& track : source.subtitle_tracks) {
       if (earlier_languages.contains(track.language)) continue;
       const std::string description = fmt::format("subtitle stream {}", track.stream_index);
-      auto cues =
-          std::ranges::count(kTextCodecs, track.codec) > 0
-              ? ExtractCues(source.path, source.probe_size, track.stream_index, track.codec)
-              : MakeInvalidArgument("{} is not a text format that FFmpeg decodes", track.codec);
-      if (!cues) {
-        observer.report_warning(
-            fmt::format("{} is omitted: {}", description, cues.error().message));
-        continue;
+      auto tracks = ExtractTracks(source, track, output_directory_);
+      if (!tracks) {
+        WarnOfOmission(description, tracks.error().message);
+      } else if (!tracks->empty()) {
+        WL_RETURN_IF_ERROR(WriteSourceTracks(source, track.language, *tracks));
+        track_languages_.insert(track.language);
+      } else if (track.codec != kAncillaryDataCodec) {  // That has many uses besides captions.
+        WarnOfOmission(description, kNoCues);
       }
-      if (track.codec == "mov_text") ExtendEmptyCues(source, track, *cues);
-      WL_RETURN_IF_ERROR(write_cues(source, description, track.language, *cues));
-      if (!cues->empty()) track_languages.insert(track.language);
+    }
+    return {};
+  }
+
+  Status AddVideoCaptions(const SourceMedia& source) {
+    WL_ASSIGN_OR_RETURN(const auto directory, TemporaryDirectory::Create(output_directory_));
+    WL_ASSIGN_OR_RETURN(auto tracks, ExtractVideoCaptions(source, directory.path()));
+    if (tracks.empty())
+      WarnOfOmission("the video's caption data",
+                     "it is only padding or CEA-708, without CEA-608 text");
+    return WriteSourceTracks(source, "und", tracks);
+  }
+
+  const std::vector<std::string>& languages() const { return languages_; }
+
+ private:
+  static constexpr std::string_view kNoCues = "it is empty or has no cues";
+
+  // Codec delays start the video imperceptibly late.
+  static Duration GetStart(const SourceMedia& source) {
+    return source.video.start > 200ms ? source.video.start : 0us;
+  }
+
+  static void SubtractSourceGaps(const SourceMedia& source, SubtitleTrack& track) {
+    for (SubtitleCue& cue : track.cues) {
+      cue.start = SubtractGaps(cue.start, source.gaps);
+      cue.end = SubtractGaps(cue.end, source.gaps);
     }
   }
-  return languages;
+
+  void WarnOfOmission(std::string_view description, std::string_view cause) const {
+    observer_.report_warning(fmt::format("{} is omitted: {}", description, cause));
+  }
+
+  // `language` is that of the first caption channel.
+  Status WriteSourceTracks(const SourceMedia& source, std::string language,
+                           std::vector<SubtitleTrack>& tracks) {
+    for (SubtitleTrack& track : tracks) {
+      SubtractSourceGaps(source, track);
+      WL_RETURN_IF_ERROR(WriteTrack(std::exchange(language, "und"), track, GetStart(source)));
+    }
+    return {};
+  }
+
+  // `start` is the time of the cues at which the title starts.
+  Status WriteTrack(const std::string& language, SubtitleTrack& track, Duration start) {
+    for (SubtitleCue& cue : track.cues) {
+      if (cue.end > kOpenEnd / 2) cue.end = std::max(cue.start, start + sources_.title_duration);
+    }
+    std::string name = language;
+    for (int suffix = 2; std::ranges::count(languages_, name) > 0; ++suffix)
+      name = fmt::format("{}-{}", language, suffix);
+    languages_.push_back(name);
+    return WriteFileAtomically(output_directory_ / GetSubtitleFileName(name),
+                               FormatWebVtt(track.cues, start), {.sync = false});
+  }
+
+  const SubtitleSources& sources_;
+  const std::filesystem::path& output_directory_;
+  const IngestObserver& observer_;
+  std::vector<std::string> languages_;
+  std::set<std::string> track_languages_;
+};
+
+}  // namespace
+
+Result<std::vector<std::string>> ConvertSubtitles(const SubtitleSources& sources,
+                                                  const std::filesystem::path& output_directory,
+                                                  const IngestObserver& observer) {
+  SubtitleWriter writer(sources, output_directory, observer);
+  for (const SubtitleFile& file : sources.files) {
+    if (const Status status = writer.AddFile(file); !status)
+      return status.error().WithContext(file.path.filename().string());
+  }
+  for (const SourceMedia& source : sources.media) WL_RETURN_IF_ERROR(writer.AddMedia(source));
+  if (sources.captioned_video)
+    WL_RETURN_IF_ERROR(writer.AddVideoCaptions(*sources.captioned_video));
+  return writer.languages();
 }
 
 }  // namespace wavelength

@@ -1,7 +1,7 @@
 #pragma once
 
 #include <filesystem>
-#include <span>
+#include <optional>
 #include <string>
 #include <vector>
 
@@ -11,11 +11,18 @@
 
 namespace wavelength {
 
-// Writes a WebVTT file to `output_directory` for each of `subtitle_files` and each text track of
-// `sources`, timed from the first video frame. Omits one without cues, and one whose language an
+struct SubtitleSources {
+  std::vector<SubtitleFile> files;  // For the first of `media`.
+  // With the times of their own files. `video.start` is the time at which the title starts.
+  std::vector<SourceMedia> media;
+  std::optional<SourceMedia> captioned_video;
+  Duration title_duration{};
+};
+
+// Writes a WebVTT file to `output_directory` for each subtitle file, text track and caption
+// channel, timed from the first video frame. Omits one without cues, and a track whose language an
 // earlier source has. Returns their languages; a repeated language gets a suffix, as in "eng-2".
-Result<std::vector<std::string>> ConvertSubtitles(std::span<const SourceMedia> sources,
-                                                  std::span<const SubtitleFile> subtitle_files,
+Result<std::vector<std::string>> ConvertSubtitles(const SubtitleSources& sources,
                                                   const std::filesystem::path& output_directory,
                                                   const IngestObserver& observer);
 

@@ -6,6 +6,8 @@
 
 #include "base/file.h"
 #include "catalog/catalog_file.h"
+#include "ingest/ladder_audio.h"
+#include "ingest/picture_geometry.h"
 #include "ingest/source_joiner.h"
 #include "ingest/subtitles.h"
 #include "media/synthetic_frame.h"
@@ -74,22 +76,47 @@ Result<uint64_t> BuildTraceTitle(const IngestJob& job, const TraceOptions& optio
   return WriteCatalog(std::move(metadata), renditions, output_directory);
 }
 
-// Returns the sources in descending order of their video's size.
-Result<std::vector<SourceMedia>> ProbeSources(const IngestJob& job) {
-  if (job.files.size() > kMaxLadderSize) {
-    return MakeInvalidArgument("the ladder has {} renditions; the limit is {}", job.files.size(),
-                               kMaxLadderSize);
-  }
-  std::vector<SourceMedia> sources;
+struct TitleSources {
+  std::vector<SourceMedia> videos;       // In descending order of their video's size.
+  std::vector<SourceMedia> other_files;  // A ladder's separate audio and subtitle tracks.
+};
+
+Result<TitleSources> ProbeSources(const IngestJob& job) {
+  TitleSources sources;
   for (const std::filesystem::path& file : job.files) {
     Result<SourceMedia> source = ProbeSource(file);
+    if (source && !source->has_video() &&
+        (job.kind != SourceKind::kLadder ||
+         (source->audio_tracks.empty() && source->subtitle_tracks.empty()))) {
+      source = MakeInvalidArgument("the file has no video track");
+    }
     if (!source)
-      return sources.empty() ? source.error() : source.error().WithContext(file.string());
-    sources.push_back(std::move(*source));
+      return file == job.files[0] ? source.error() : source.error().WithContext(file.string());
+    (source->has_video() ? sources.videos : sources.other_files).push_back(std::move(*source));
+    if (sources.videos.size() > kMaxLadderSize)
+      return MakeInvalidArgument("the ladder has over {} renditions, the limit", kMaxLadderSize);
   }
-  std::ranges::stable_sort(sources, std::greater(),
+  if (sources.videos.empty()) return MakeInvalidArgument("the ladder has no video track");
+  std::ranges::stable_sort(sources.videos, std::greater(),
                            [](const SourceMedia& source) { return source.video.size; });
   return sources;
+}
+
+// A CMAF or DASH track file has one track, so a ladder of only video files most likely lacks some.
+Status CheckLadderHasSound(const TitleSources& sources, const IngestObserver& observer) {
+  const auto has_audio = [](const SourceMedia& source) { return !source.audio_tracks.empty(); };
+  if (std::ranges::any_of(sources.videos, has_audio) ||
+      std::ranges::any_of(sources.other_files, has_audio)) {
+    return {};
+  }
+  if (std::ranges::all_of(sources.videos, &SourceMedia::is_fragmented)) {
+    return MakeInvalidArgument(
+        "the files are video tracks of a CMAF or DASH ladder, without audio; name its audio track "
+        "files too or, if the title has no sound, add --allow-silent");
+  }
+  observer.report_warning(
+      "no file of the ladder has audio; if its sound is in separate files, name those too");
+  return {};
 }
 
 Status CheckKeyframeIntervals(const FrameIndex& index) {
@@ -98,7 +125,8 @@ Status CheckKeyframeIntervals(const FrameIndex& index) {
     const Duration start = index.decode_times[*keyframe];
     if (end - start > kMaxCopiedKeyframeInterval) {
       return MakeInvalidArgument(
-          "the renditions share no IDR frame between {:.1f} s and {:.1f} s; the limit is {} s",
+          "the renditions share no IDR frame between {:.1f} s and {:.1f} s; the limit is {} s, so "
+          "ingest the largest file without --ladder",
           ToSeconds(start), ToSeconds(end), ToSeconds(kMaxCopiedKeyframeInterval));
     }
     end = start;
@@ -106,11 +134,20 @@ Status CheckKeyframeIntervals(const FrameIndex& index) {
   return {};
 }
 
-Result<uint64_t> BuildMediaTitle(const IngestJob& job, const EncoderSettings& settings,
+Result<uint64_t> BuildMediaTitle(const IngestJob& job, const TitleBuildOptions& options,
                                  const std::filesystem::path& output_directory,
                                  const IngestObserver& observer) {
-  WL_ASSIGN_OR_RETURN(std::vector<SourceMedia> sources, ProbeSources(job));
-  std::vector<SourceMedia> subtitle_sources = sources;  // JoinSourceParts may drop their subtitles.
+  WL_ASSIGN_OR_RETURN(TitleSources title_sources, ProbeSources(job));
+  auto& [sources, other_files] = title_sources;
+  const bool is_copied = job.kind == SourceKind::kLadder;
+  if (is_copied && !options.allows_silent)
+    WL_RETURN_IF_ERROR(CheckLadderHasSound(title_sources, observer));
+  // JoinSourceParts may drop their subtitles.
+  SubtitleSources subtitles{.files = job.subtitle_files, .media = sources};
+  for (SourceMedia& file : other_files) {
+    WL_RETURN_IF_ERROR(AlignTrackFile(file, sources[0], observer));
+    subtitles.media.push_back(file);
+  }
   WL_ASSIGN_OR_RETURN(const TemporaryDirectory temporary,
                       TemporaryDirectory::Create(output_directory));
   for (size_t index = 0; index < sources.size(); ++index) {
@@ -120,23 +157,27 @@ Result<uint64_t> BuildMediaTitle(const IngestJob& job, const EncoderSettings& se
     }
     WL_RETURN_IF_ERROR(JoinSourceParts(
         sources[index], temporary.path() / fmt::format("source-{}", index), observer));
+    WL_ASSIGN_OR_RETURN(sources[index].pictures, ListPictureFormats(sources[index]));
   }
-  const bool is_copied = job.kind == SourceKind::kLadder;
   WL_ASSIGN_OR_RETURN(const Duration skipped_duration,
                       is_copied ? Result<Duration>() : SkipUndecodablePictures(sources[0]));
   for (size_t index = 0; index < sources.size(); ++index) {
     const bool holds_picture = !is_copied && sources[index].HasLateVideo();
-    subtitle_sources[index].video.start = holds_picture ? 0s : sources[index].video.start;
+    subtitles.media[index].video.start = holds_picture ? 0s : sources[index].video.start;
+    if (!sources[index].pictures.has_captions) continue;
+    subtitles.captioned_video = sources[index];  // The last rendition is the fastest to decode.
+    subtitles.captioned_video->video.start = subtitles.media[index].video.start;
   }
+  subtitles.title_duration = sources[0].GetEndTime() - subtitles.media[0].video.start;
   TitleMetadata metadata = MakeMetadata(job);
-  WL_ASSIGN_OR_RETURN(
-      metadata.subtitle_languages,
-      ConvertSubtitles(subtitle_sources, job.subtitle_files, output_directory, observer));
+  WL_ASSIGN_OR_RETURN(metadata.subtitle_languages,
+                      ConvertSubtitles(subtitles, output_directory, observer));
 
   const std::filesystem::path multiplex_file = temporary.path() / "multiplex.ts";
   WL_ASSIGN_OR_RETURN(TranscodedLadder transcoded,
-                      is_copied ? CopyLadder(sources, multiplex_file, observer)
-                                : EncodeLadder(sources[0], settings, multiplex_file, observer));
+                      is_copied
+                          ? CopyLadder(sources, other_files, multiplex_file, observer)
+                          : EncodeLadder(sources[0], options.encoder, multiplex_file, observer));
   WL_ASSIGN_OR_RETURN(const PackagedLadder ladder,
                       PackageLadder(transcoded.multiplex, output_directory));
   if (is_copied) WL_RETURN_IF_ERROR(CheckKeyframeIntervals(ladder.renditions[0]));
@@ -161,7 +202,7 @@ Result<uint64_t> BuildTitleFiles(const IngestJob& job, const TitleBuildOptions& 
                                  const IngestObserver& observer) {
   return job.kind == SourceKind::kTrace
              ? BuildTraceTitle(job, options.trace, output_directory, observer)
-             : BuildMediaTitle(job, options.encoder, output_directory, observer);
+             : BuildMediaTitle(job, options, output_directory, observer);
 }
 
 }  // namespace wavelength

@@ -11,6 +11,7 @@ namespace wavelength {
 struct TitleBuildOptions {
   EncoderSettings encoder;
   TraceOptions trace;
+  bool allows_silent = false;  // Of a ladder of fragmented MP4 files.
 };
 
 // Fills the empty `output_directory` with the files that PublishTitle takes. Returns the title's

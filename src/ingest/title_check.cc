@@ -98,8 +98,8 @@ void DecodedTrack::AddFrame(const FrameListParser::Frame& frame) {
   const FrameListParser::Frame previous = std::exchange(last_frame_, frame);
   const double gap = ToSeconds(frame.time - previous.time - previous.duration);
   const double tolerance = kMaxRateError * ToSeconds(previous.duration);
-  const int sign = frame_count == 0 || std::abs(gap) <= tolerance ? 0 : (gap > 0 ? 1 : -1);
-  ++frame_count;
+  const int sign = frame_times.empty() || std::abs(gap) <= tolerance ? 0 : (gap > 0 ? 1 : -1);
+  frame_times.push_back(frame.time);
   duration += frame.duration;
   // Counting from the end of the first gap ignores an isolated one.
   if (std::exchange(mismatch_sign_, sign) != sign || sign == 0) {
@@ -125,6 +125,11 @@ Status CheckDecodedAudio(const SourceMedia& source, const SourceTrack& track,
   if (decoded.duration + GetToleratedLoss(duration) >= duration) return {};
   return MakeMismatchError("only {:.1f} s of the {:.1f} s of audio stream {} can be decoded",
                            ToSeconds(decoded.duration), ToSeconds(duration), track.stream_index);
+}
+
+Status CheckDecodedVideo(const SourceTrack& video, const DecodedTrack& decoded) {
+  if (decoded.frame_times.empty()) return MakeMismatchError("no picture can be decoded");
+  return CompareVideo(decoded.frame_times, {.video = video});
 }
 
 Status CompareWithSource(const PackagedLadder& ladder, const ExpectedTitle& expected) {

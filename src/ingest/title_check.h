@@ -23,7 +23,7 @@ struct ExpectedTitle {
 struct DecodedTrack {
   void AddFrame(const FrameListParser::Frame& frame);
 
-  int64_t frame_count = 0;
+  std::vector<Duration> frame_times;
   Duration duration{};
   // Where the first second begins in which all frames overlap the next, or all leave a gap.
   std::optional<Duration> rate_mismatch_time;
@@ -38,6 +38,10 @@ struct DecodedTrack {
 // DVD sound that changes its sample rate, which FFmpeg can decode at the first rate throughout.
 Status CheckDecodedAudio(const SourceMedia& source, const SourceTrack& track,
                          const DecodedTrack& decoded);
+
+// Refuses video of which much could not be decoded. Repeated pictures hide that from
+// CompareWithSource.
+Status CheckDecodedVideo(const SourceTrack& video, const DecodedTrack& decoded);
 
 // Checks the number of frames, and where each track starts, pauses and ends.
 Status CompareWithSource(const PackagedLadder& ladder, const ExpectedTitle& expected);

@@ -6,6 +6,7 @@
 #include "base/file.h"
 #include "base/number_text.h"
 #include "ingest/last_frame_check.h"
+#include "ingest/subtitle_files.h"
 #include "ingest/truncation_check.h"
 #include "media/title_files.h"
 #include "replication/publisher.h"
@@ -27,7 +28,10 @@ Result<std::string> DescribeInputs(const IngestJob& job, const TitleBuildOptions
   std::string text = fmt::format("{} {} {} {}", fmt::underlying(job.kind), options.encoder.preset,
                                  options.encoder.crf, options.trace.frame_rate.value_or(0));
   std::vector<fs::path> paths = job.files;
-  for (const SubtitleFile& file : job.subtitle_files) paths.push_back(file.path);
+  for (const SubtitleFile& file : job.subtitle_files) {
+    if (GetSubtitleFileKind(file.path) != SubtitleFileKind::kUnsupported)
+      paths.push_back(file.path);
+  }
   for (const fs::path& path : paths) {
     struct stat status{};
     if (::stat(path.c_str(), &status) != 0) return MakeSystemError(path.string());

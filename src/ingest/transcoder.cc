@@ -3,11 +3,12 @@
 #include <algorithm>
 #include <array>
 #include <fstream>
-#include <set>
 
 #include "ingest/audio_tracks.h"
 #include "ingest/ffmpeg_process.h"
+#include "ingest/ladder_audio.h"
 #include "ingest/picture_filters.h"
+#include "ingest/picture_geometry.h"
 
 namespace wavelength {
 namespace {
@@ -27,69 +28,23 @@ constexpr Duration kMaxMeanFrameInterval = 600ms;
 constexpr int kRepeatedFrameRate = 4;
 
 // Bounds the top rendition's rate over a few seconds; 8.3 Mb/s at 1080p.
-Rate ChooseMaxVideoRate(int64_t pixel_count) {
+Rate ChooseMaxVideoRate(const SourceMedia& source) {
+  const int64_t pixel_count = int64_t{source.picture_size.width} * source.picture_size.height *
+                              (source.pictures.are_fields ? 2 : 1);
   return std::max(1_Mbps, Rate(4) * std::min<int64_t>(pixel_count, 1920 * 1080));
-}
-
-Duration GetEndTime(const SourceMedia& source) {
-  Duration end = source.video.end;
-  for (const SourceTrack& track : source.audio_tracks) end = std::max(end, track.end);
-  return end;
 }
 
 // Audio is delivered with the video frames, so the last picture is held until the audio ends.
 Duration ComputeHoldDuration(const SourceMedia& source) {
-  const Duration excess = GetEndTime(source) - source.video.end;
+  const Duration excess = source.GetEndTime() - source.video.end;
   return excess > kMaxUnheldDuration ? excess : 0s;
-}
-
-struct PictureSize {
-  int width = 0;
-  int height = 0;
-};
-
-struct PictureFormats {
-  bool HasChange() const {
-    return widths.size() > 1 || heights.size() > 1 || pixel_formats.size() > 1;
-  }
-
-  std::set<std::string> widths;
-  std::set<std::string> heights;
-  std::set<std::string> pixel_formats;
-  std::set<std::string> sample_aspect_ratios;
-  bool has_display_matrix = false;
-};
-
-// Each keyframe can have other parameter sets, as where recordings are concatenated.
-Result<PictureFormats> ListPictureFormats(const SourceMedia& source) {
-  PictureFormats formats{.pixel_formats = {source.pixel_format},
-                         .has_display_matrix = source.display.is_rotated_or_mirrored};
-  const auto parse_entry = [&](std::string_view line) {
-    const std::string_view value = line.substr(line.find('=') + 1);
-    if (line.starts_with("width=")) formats.widths.emplace(value);
-    if (line.starts_with("height=")) formats.heights.emplace(value);
-    if (line.starts_with("pix_fmt=")) formats.pixel_formats.emplace(value);
-    if (line.starts_with("sample_aspect_ratio=")) formats.sample_aspect_ratios.emplace(value);
-    if (line == "side_data_type=3x3 displaymatrix") formats.has_display_matrix = true;
-  };
-  WL_RETURN_IF_ERROR(
-      FfmpegCommand("ffprobe")
-          .AddArguments({"-select_streams", std::to_string(source.video.stream_index)})
-          .AddArguments({"-skip_frame", "nokey", "-threads", "0", "-of", "default=nw=1"})
-          .AddArguments({"-show_entries",
-                         "frame=width,height,pix_fmt,sample_aspect_ratio:"
-                         "frame_side_data=side_data_type"})
-          .AddInput(source.path, source.probe_size)
-          .Run(parse_entry));
-  return formats;
 }
 
 // At a change of the size or the pixel format, FFmpeg restarts the filters and discards the
 // pictures that they hold. Returns any filters that convert all pictures to one format instead.
-Result<std::string> BuildConversionFilters(const SourceMedia& source,
-                                           const IngestObserver& observer) {
-  WL_ASSIGN_OR_RETURN(PictureFormats formats, ListPictureFormats(source));
-  if (!formats.HasChange()) return std::string();
+std::string BuildConversionFilters(const SourceMedia& source, const IngestObserver& observer) {
+  PictureFormats formats = source.pictures;
+  if (!formats.HasChange()) return "";
   // `scale` keeps its first output size, and states each picture's shape by multiplying its sample
   // aspect ratio. `setsar` can supply a missing ratio, but only the same one for all pictures.
   const bool lacks_ratio = formats.sample_aspect_ratios.erase("N/A") > 0;
@@ -101,7 +56,7 @@ Result<std::string> BuildConversionFilters(const SourceMedia& source,
         "omitted; to keep it, export the file with one size",
         formats.has_display_matrix ? "is rotated or mirrored"
                                    : "states non-square pixels for only some pictures"));
-    return std::string();
+    return "";
   }
   return fmt::format("{}scale=interl=-1,format={},", lacks_ratio ? "setsar=1," : "",
                      source.IsRgb() ? "gbrp" : "yuv444p10le");
@@ -110,10 +65,12 @@ Result<std::string> BuildConversionFilters(const SourceMedia& source,
 // The size of the first picture in square pixels, after FFmpeg has rotated it, within 1920 x 1080.
 Result<PictureSize> ChooseOutputSize(const SourceMedia& source) {
   FfmpegCommand command("ffmpeg");
+  AddCodecCropOptions(command, source);
   command.AddInput(source.path, source.probe_size)
       .AddArguments({"-map", fmt::format("0:{}", source.video.stream_index), "-frames:v", "1"})
       .AddArguments(
-          {"-vf", "scale=w='2*round(oh*dar/2)':h='2*trunc(min(min(ih,1080),1920/dar)/2+0.01)'"})
+          {"-vf", BuildWeaveFilters(source) + BuildCropFilter(source) +
+                      "scale=w='2*round(oh*dar/2)':h='2*trunc(min(min(ih,1080),1920/dar)/2+0.01)'"})
       .AddArguments({"-nostdin", "-f", "framecrc", "pipe:1"});
   PictureSize size;
   const auto parse_dimensions = [&](std::string_view line) {
@@ -160,11 +117,18 @@ bool IsSlideShow(const SourceTrack& video) {
          video.end - video.start > video.packet_count * kMaxMeanFrameInterval;
 }
 
-// An encode does not keep the last frame's duration. x264 sets the first DTS back by the first two
-// frame intervals, which lengthens the title and can leave the first picture almost no bits.
+// A still picture has no keyframe, so a seek into it needs repeats. An encode does not keep the
+// last frame's duration. x264 sets the first DTS back by the first two frame intervals, which can
+// leave the first picture almost no bits.
 bool NeedsRepeats(const SourceTrack& video) {
-  return IsSlideShow(video) || video.last_packet_duration > kMaxUnheldDuration ||
-         video.gaps.initial_span > kMaxUnheldDuration;
+  return IsSlideShow(video) || std::max({video.gaps.longest_interval, video.last_packet_duration,
+                                         video.gaps.initial_span}) > kMaxUnheldDuration;
+}
+
+bool StartsWithStill(const SourceTrack& video) {
+  const Duration mean_interval =
+      (video.end - video.start) / std::max<int64_t>(video.packet_count, 1);
+  return video.gaps.initial_span > 2 * mean_interval + kMaxUnheldDuration;
 }
 
 // If nothing states how long the last slide lasts, it gets the mean interval.
@@ -194,8 +158,9 @@ std::string BuildFilterGraph(const SourceMedia& source, PictureSize output_size,
   // The color filters need the conversion's constant size.
   if (!conversion_filters.empty()) std::ranges::reverse(filters);
   // The bars are added last, so that they are black in the output's colors.
-  graph += fmt::format("yadif=deint={},{},{}", source.is_interlaced ? "all" : "interlaced",
-                       fmt::join(filters, ","), BuildPadFilters(output_size));
+  graph +=
+      fmt::format("{}{}{}{},{}", BuildWeaveFilters(source), BuildDeinterlaceFilter(source),
+                  BuildCropFilter(source), fmt::join(filters, ","), BuildPadFilters(output_size));
   if (source.HasLateVideo() || ComputeHoldDuration(source) > 0s)
     graph += ',' + BuildHoldFilters(source);
   if (NeedsRepeats(source.video)) graph += ',' + BuildRepeatFilters(ComputeLastSlideEnd(source));
@@ -219,7 +184,7 @@ Status AddVideoEncoders(FfmpegCommand& command, const SourceMedia& source,
       command.AddArguments({fmt::format("-{}:v:{}", name, index), std::to_string(value)});
     };
     const LadderStep& step = kLadderSteps[index];
-    const Rate max_rate = ChooseMaxVideoRate(source.pixel_count).ScaleBy(step.max_rate_fraction);
+    const Rate max_rate = ChooseMaxVideoRate(source).ScaleBy(step.max_rate_fraction);
     command.AddArguments({"-map", fmt::format("[v{}]", index)});
     add_option("crf", settings.crf + step.crf_increase);
     add_option("maxrate", max_rate.count());
@@ -238,14 +203,14 @@ Status CheckCopyable(const SourceMedia& source) {
   if (source.reorders_frames && !source.video.has_first_pts)
     return make_refusal("its video has B-frames but no presentation times, as in raw H.264 or AVI");
   if (source.video.has_preroll) return make_refusal("its video has frames that an edit list hides");
-  WL_ASSIGN_OR_RETURN(const PictureFormats formats, ListPictureFormats(source));
-  for (const std::string& pixel_format : formats.pixel_formats) {
+  for (const std::string& pixel_format : source.pictures.pixel_formats) {
     if (pixel_format == "yuv420p" || pixel_format == "yuvj420p") continue;
     return make_refusal(fmt::format(
         "its pixel format is {}, and hardware decoders of H.264 need 8-bit 4:2:0", pixel_format));
   }
   if (source.display.is_rotated_or_mirrored)
     return make_refusal("its container rotates or mirrors the picture");
+  if (source.visible_area) return make_refusal("its container crops the picture");
   return {};
 }
 
@@ -254,6 +219,8 @@ Status CheckCopyable(const SourceMedia& source) {
 void AddSource(FfmpegCommand& command, const SourceMedia& source) {
   if (source.IsConcatenable() && source.video.first_decode_time < -100ms)
     command.AddArguments({"-copyts", "-start_at_zero"});
+  if (source.time_offset != 0s)
+    command.AddArguments({"-itsoffset", fmt::format("{}us", source.time_offset / 1us)});
   command.AddInput(source.path, source.probe_size);
 }
 
@@ -320,26 +287,28 @@ Result<TranscodedLadder> EncodeLadder(const SourceMedia& source, const EncoderSe
                                       const std::filesystem::path& output_file,
                                       const IngestObserver& observer) {
   FfmpegCommand command("ffmpeg");
-  WL_ASSIGN_OR_RETURN(const std::string conversion_filters,
-                      BuildConversionFilters(source, observer));
+  const std::string conversion_filters = BuildConversionFilters(source, observer);
+  AddCodecCropOptions(command, source);
   if (!conversion_filters.empty()) command.AddArguments({"-reinit_filter:v", "0"});
   AddSource(command, source);
   WL_RETURN_IF_ERROR(AddVideoEncoders(command, source, settings, conversion_filters));
-  SourceMedia extended_source = source;
-  if (source.HasLateVideo()) extended_source.video.start = 0s;
-  extended_source.video.end += ComputeHoldDuration(source);
-  ExpectedTitle expected{.video = extended_source.video,
-                         .held_duration = source.video.start - extended_source.video.start +
-                                          ComputeHoldDuration(source)};
-  WL_ASSIGN_OR_RETURN(expected.audio_tracks,
-                      AddAudioOutputs(command, extended_source, 0, /*may_copy=*/false, observer));
+  ExpectedTitle expected{.video = source.video};
+  if (source.HasLateVideo()) expected.video.start = 0s;
+  expected.video.end += ComputeHoldDuration(source);
+  expected.held_duration = source.video.start - expected.video.start + ComputeHoldDuration(source);
+  const AudioOptions audio_options{expected.video, /*may_copy=*/false, output_file.parent_path()};
+  WL_ASSIGN_OR_RETURN(
+      expected.audio_tracks,
+      AddAudioOutputs(command, std::array{AudioInput{source}}, audio_options, observer));
   AddMultiplexOutput(command, output_file);
   const std::filesystem::path frame_list_file = output_file.string() + ".frames";
   AddFrameListOutput(command, source, frame_list_file);
-  WL_RETURN_IF_ERROR(RunMultiplexer(command, GetEndTime(source), observer));
+  WL_RETURN_IF_ERROR(RunMultiplexer(command, source.GetEndTime(), observer));
 
   WL_ASSIGN_OR_RETURN(auto decoded_tracks, ReadFrameList(frame_list_file));
-  expected.frame_count = decoded_tracks[0].frame_count;
+  expected.frame_count = std::ssize(decoded_tracks[0].frame_times);
+  if (NeedsRepeats(source.video))
+    WL_RETURN_IF_ERROR(CheckDecodedVideo(source.video, decoded_tracks[0]));
   for (int index = 1; const SourceTrack& track : source.audio_tracks)
     WL_RETURN_IF_ERROR(CheckDecodedAudio(source, track, decoded_tracks[index++]));
   return TranscodedLadder{{.path = output_file,
@@ -348,49 +317,41 @@ Result<TranscodedLadder> EncodeLadder(const SourceMedia& source, const EncoderSe
                           expected};
 }
 
-Result<TranscodedLadder> CopyLadder(std::span<const SourceMedia> sources,
+Result<TranscodedLadder> CopyLadder(std::span<const SourceMedia> renditions,
+                                    std::span<const SourceMedia> audio_files,
                                     const std::filesystem::path& output_file,
                                     const IngestObserver& observer) {
+  const LadderAudio audio = SelectLadderAudio(renditions, audio_files, observer);
   FfmpegCommand command("ffmpeg");
-  for (const SourceMedia& source : sources) {
+  for (const SourceMedia& source : renditions) {
     WL_RETURN_IF_ERROR(CheckCopyable(source));
     AddSource(command, source);
   }
-  for (size_t index = 0; index < sources.size(); ++index) {
-    command.AddArguments({"-map", fmt::format("{}:{}", index, sources[index].video.stream_index)});
+  const SourceMedia& reference = renditions[audio.reference_index];
+  Duration end_time = reference.video.end;
+  for (const AudioInput& input : audio.inputs) {
+    if (input.index >= renditions.size()) AddSource(command, input.source);
+    end_time = std::max(end_time, input.source.GetEndTime());
+  }
+  for (size_t index = 0; index < renditions.size(); ++index) {
+    command.AddArguments(
+        {"-map", fmt::format("{}:{}", index, renditions[index].video.stream_index)});
     WL_ASSIGN_OR_RETURN(const std::string filter,
-                        BuildDisplayBitstreamFilter(sources[index], output_file));
+                        BuildDisplayBitstreamFilter(renditions[index], output_file));
     command.AddArguments({fmt::format("-bsf:v:{}", index), filter});
   }
   command.AddArguments({"-c:v", "copy"});
 
-  const auto reference = std::ranges::max_element(
-      sources, {}, [](const SourceMedia& source) { return !source.audio_tracks.empty(); });
-  if (reference->HasLateVideo()) {
-    observer.report_warning(fmt::format(
-        "the video starts {:.1f} s after the audio, which shifts positions and subtitles; to hold "
-        "the first picture, ingest the largest file without --ladder",
-        ToSeconds(reference->video.start)));
-  }
-  for (const SourceMedia& source : sources) {
-    for (const SourceTrack& track : source.audio_tracks) {
-      if (std::ranges::count(reference->audio_tracks, track.language, &SourceTrack::language) > 0 ||
-          track.language == "und") {
-        continue;
-      }
-      observer.report_warning(fmt::format(
-          "audio stream {} ({}) of {} is omitted: a ladder has the audio of {}", track.stream_index,
-          track.language, source.path.filename().string(), reference->path.filename().string()));
-    }
-  }
-  const auto reference_index = static_cast<size_t>(reference - sources.begin());
-  ExpectedTitle expected{.video = reference->video, .frame_count = reference->video.packet_count};
-  WL_ASSIGN_OR_RETURN(expected.audio_tracks, AddAudioOutputs(command, *reference, reference_index,
-                                                             /*may_copy=*/true, observer));
+  ExpectedTitle expected{.video = reference.video, .frame_count = reference.video.packet_count};
+  const AudioOptions audio_options{reference.video, /*may_copy=*/true, output_file.parent_path()};
+  WL_ASSIGN_OR_RETURN(expected.audio_tracks,
+                      AddAudioOutputs(command, audio.inputs, audio_options, observer));
   AddMultiplexOutput(command, output_file);
-  WL_RETURN_IF_ERROR(RunMultiplexer(command, GetEndTime(*reference), observer));
+  WL_RETURN_IF_ERROR(RunMultiplexer(command, end_time, observer));
   return TranscodedLadder{
-      {output_file, sources.size(), reference_index, ListTags(expected.audio_tracks)}, expected};
+      {output_file, renditions.size(), audio.reference_index, ListTags(expected.audio_tracks),
+       reference.video.last_packet_duration, StartsWithStill(reference.video)},
+      expected};
 }
 
 }  // namespace wavelength

@@ -27,9 +27,10 @@ Result<TranscodedLadder> EncodeLadder(const SourceMedia& source, const EncoderSe
                                       const std::filesystem::path& output_file,
                                       const IngestObserver& observer);
 
-// Copies the video of an existing ladder, from the top rendition down, and the audio of the first
-// file that has any.
-Result<TranscodedLadder> CopyLadder(std::span<const SourceMedia> sources,
+// Copies the video of an existing ladder, from the top rendition down, and the audio that
+// SelectLadderAudio selects.
+Result<TranscodedLadder> CopyLadder(std::span<const SourceMedia> renditions,
+                                    std::span<const SourceMedia> audio_files,
                                     const std::filesystem::path& output_file,
                                     const IngestObserver& observer);
 

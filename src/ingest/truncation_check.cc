@@ -39,6 +39,10 @@ Result<FileEnds> ReadFileEnds(const std::filesystem::path& path) {
   return ends;
 }
 
+bool AnnouncesFragments(const FileEnds& mp4_file) {
+  return mp4_file.head.find("mvex") != std::string::npos;
+}
+
 // The size proves nothing: a recording may begin within a packet, and packets have three sizes.
 bool EndsWithTsPackets(std::string_view tail) {
   constexpr size_t kPacketCount = 3;
@@ -128,6 +132,12 @@ Status CheckFileEnd(const std::filesystem::path& path, std::string_view format) 
   return {};
 }
 
+Result<bool> IsFragmentedMp4(const std::filesystem::path& path, std::string_view format) {
+  if (!format.starts_with("mov")) return false;
+  WL_ASSIGN_OR_RETURN(const FileEnds file, ReadFileEnds(path));
+  return AnnouncesFragments(file);
+}
+
 Result<std::optional<Duration>> FindStatedDuration(const std::filesystem::path& path) {
   WL_ASSIGN_OR_RETURN(auto entries,
                       ProbeVideoEntries(path, "format=format_name,duration:stream=nb_frames"));
@@ -138,10 +148,10 @@ Result<std::optional<Duration>> FindStatedDuration(const std::filesystem::path& 
   }
   const std::optional<double> frame_count = ParseFfmpegNumber(entries["nb_frames"]);
   const std::optional<double> seconds = ParseFfmpegNumber(entries["duration"]);
-  // The box "mvex" announces fragments, which FFmpeg adds to the duration as it finds them.
+  // FFmpeg adds fragments to the duration as it finds them.
   const bool is_stated =
       format.starts_with("matroska") || format == "mxf" ||
-      (format.starts_with("mov") && frame_count && file.head.find("mvex") == std::string::npos) ||
+      (format.starts_with("mov") && frame_count && !AnnouncesFragments(file)) ||
       (format == "avi" && frame_count && *frame_count != kUnknownAviFrameCount) ||
       (format == "asf" && FindStatedAsfSize(file.head));
   if (!is_stated || !seconds) return std::nullopt;

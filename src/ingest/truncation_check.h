@@ -19,4 +19,7 @@ inline constexpr int kUnknownAviFrameCount = 1 << 30;
 // Absent unless the file states its extent, so that ProbeSource detects any truncation.
 Result<std::optional<Duration>> FindStatedDuration(const std::filesystem::path& path);
 
+// `format` is FFmpeg's name of the file's container.
+Result<bool> IsFragmentedMp4(const std::filesystem::path& path, std::string_view format);
+
 }  // namespace wavelength

@@ -18,6 +18,43 @@ namespace {
 // Containers round timestamps, Matroska to a millisecond.
 constexpr TsTicks kAlignmentTolerance = 2ms;
 
+// A position may precede the time of its picture, and a duration that of the title, by this much.
+constexpr TsTicks kPositionTolerance = 200ms;
+// Audio may outlast the video by this much without extending the title, as in an encode.
+constexpr Duration kMaxAudioExcess = 1s;
+
+// A title's positions are decode times. An encoder that reorders frames gives each frame the
+// presentation time of an earlier one as its DTS, which after a still picture is seconds earlier.
+// This class keeps each keyframe's PTS minus DTS from exceeding that of the first frame.
+class DecodeTimeCorrector {
+ public:
+  // The delay of a still at the start is not kept, since every seek would land that much early.
+  explicit DecodeTimeCorrector(bool starts_with_still) : starts_with_still_(starts_with_still) {}
+
+  // Takes the frames in decode order. The results increase strictly.
+  TsTicks CorrectDts(TsTicks dts, TsTicks pts, bool is_keyframe) {
+    if (!first_delay_)
+      first_delay_ = starts_with_still_ ? std::min(pts - dts, kPositionTolerance) : pts - dts;
+    if (is_keyframe && pts - dts > *first_delay_ + kPositionTolerance) {
+      dts = pts - *first_delay_;
+      corrected_keyframe_pts_ = pts;
+    }
+    // No frame after an IDR frame is presented before it, so its PTS bounds their DTS safely.
+    if (previous_dts_ && dts <= *previous_dts_) {
+      const TsTicks headroom = corrected_keyframe_pts_.value_or(*previous_dts_) - *previous_dts_;
+      dts = *previous_dts_ + std::max(TsTicks(1), headroom / 2);
+    }
+    previous_dts_ = dts;
+    return dts;
+  }
+
+ private:
+  bool starts_with_still_;
+  std::optional<TsTicks> first_delay_;
+  std::optional<TsTicks> previous_dts_;
+  std::optional<TsTicks> corrected_keyframe_pts_;
+};
+
 // Writes one rendition, and indexes it with the parser that clients use.
 struct RenditionOutput {
   Status FlushWriter(uint64_t& content_hash) {
@@ -66,6 +103,8 @@ class LadderPackager {
       outputs_.push_back({std::move(file), TsWriter(index, multiplex.audio_languages)});
     }
     audio_times_.resize(audio_readers_.size());
+    corrector_ = DecodeTimeCorrector(multiplex.starts_with_still);
+    last_frame_duration_ = multiplex.last_frame_duration;
     const TsTicks first_pts = inputs_[multiplex.reference_rendition].reader.packet()->pts;
     for (VideoInput& input : inputs_) input.time_shift = first_pts - input.reader.packet()->pts;
     return {};
@@ -77,7 +116,6 @@ class LadderPackager {
       return MakeInvalidArgument("a rendition does not start with an IDR frame");
     while (!frame.packets.empty()) {
       WL_ASSIGN_OR_RETURN(LadderFrame next_frame, ReadFrame());
-      next_frame.dts = std::max(next_frame.dts, frame.dts + TsTicks(1));
       WL_RETURN_IF_ERROR(WriteFrame(frame, next_frame));
       frame = std::move(next_frame);
     }
@@ -108,8 +146,22 @@ class LadderPackager {
       return MakeInvalidArgument("the renditions are not aligned: only some end after {} frames",
                                  frame_count_);
     }
-    frame_count_ += !frame.packets.empty();
+    if (frame.packets.empty()) return frame;
+    ++frame_count_;
+    const TsTicks pts = std::ranges::min_element(frame.packets, {}, &PesPacket::pts)->pts;
+    frame.dts = corrector_.CorrectDts(frame.dts, pts, frame.is_keyframe);
     return frame;
+  }
+
+  // From the first picture to the end of the last one, or of audio that lasts much longer.
+  Duration ComputePresentedDuration() const {
+    const Duration video_end = std::ranges::max(video_times_) + last_frame_duration_;
+    Duration end = video_end;
+    for (const std::vector<Duration>& times : audio_times_) {
+      if (!times.empty() && times.back() > video_end + kMaxAudioExcess)
+        end = std::max(end, times.back());
+    }
+    return end - video_times_.front();
   }
 
   Status WriteFrame(LadderFrame& frame, const LadderFrame& next_frame) {
@@ -134,12 +186,15 @@ class LadderPackager {
   }
 
   Result<PackagedLadder> FinishLadder() {
+    const Duration presented_duration = ComputePresentedDuration();
     PackagedLadder ladder{.content_hash = content_hash_,
                           .video_times = std::move(video_times_),
                           .audio_times = std::move(audio_times_)};
     for (RenditionOutput& output : outputs_) {
       output.AddToIndex(output.parser.Finish().value());
       output.index.duration = ExtrapolateDuration(output.index.decode_times);
+      if (presented_duration > output.index.duration + kPositionTolerance)
+        output.index.duration = presented_duration;
       WL_RETURN_IF_ERROR(ValidateFrameIndex(output.index));
       ladder.renditions.push_back(std::move(output.index));
     }
@@ -159,6 +214,8 @@ class LadderPackager {
   std::vector<RenditionOutput> outputs_;
   std::vector<Duration> video_times_;
   std::vector<std::vector<Duration>> audio_times_;
+  DecodeTimeCorrector corrector_{false};
+  Duration last_frame_duration_{};
   size_t frame_count_ = 0;
   uint64_t content_hash_ = 0;
 };

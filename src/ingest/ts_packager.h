@@ -17,6 +17,8 @@ struct LadderMultiplex {
   size_t rendition_count = 0;
   size_t reference_rendition = 0;  // The one whose timestamps agree with the audio's.
   std::vector<std::string> audio_languages;
+  Duration last_frame_duration{};  // 0 if unknown. MPEG-TS does not state it.
+  bool starts_with_still = false;  // Its first frames last much longer than the others.
 };
 
 struct PackagedLadder {
@@ -29,7 +31,8 @@ struct PackagedLadder {
 
 // Writes one file for each rendition to `output_directory`. The files have the same decode times,
 // audio and keyframes, which are the frames that are IDR in all of them, and may be spliced at any
-// keyframe. Refuses renditions that are not aligned.
+// keyframe. A keyframe's decode time and the duration follow the presentation times, also at a
+// variable frame rate. Refuses renditions that are not aligned.
 Result<PackagedLadder> PackageLadder(const LadderMultiplex& multiplex,
                                      const std::filesystem::path& output_directory);
 

@@ -1,4 +1,4 @@
-#include "tests/ingest/media_fixture.h"
+#include "tests/ingest/audio_fixture.h"
 
 namespace wavelength {
 namespace {
@@ -7,22 +7,7 @@ using testing::AllOf;
 using testing::Each;
 using testing::ElementsAre;
 using testing::HasSubstr;
-
-class AudioTracksTest : public MediaFixture {
- protected:
-  // Of each channel of one audio track, in multiples of 100 Hz.
-  std::vector<int> MeasureFrequencies(int track_index) const {
-    std::istringstream output(
-        RunScript(fmt::format("ffmpeg -i title/rendition-0.ts -map 0:a:{} -af "
-                              "atrim=start_sample=9600:end_sample=33600,astats -f null - 2>&1 | "
-                              "grep -oP 'Zero crossings rate: \\K[0-9.]+'",
-                              track_index)));
-    std::vector<int> frequencies;
-    for (double rate = 0; output >> rate;)
-      frequencies.push_back(static_cast<int>(std::lround(rate * 240)));
-    return frequencies;
-  }
-};
+using AudioTracksTest = AudioFixture;
 
 TEST_F(AudioTracksTest, OmitsAnUndecodableTrackUnlessItIsTheOnlyOne) {
   RunScript(R"(generate $V $A -t 1 -map 0 -map 1 -map 1 -c:a:0 aac -c:a:1 alac in.mov
@@ -47,6 +32,12 @@ TEST_F(AudioTracksTest, PairsTheChannelsOfBroadcastMastersAndOmitsSilentPairs) {
     EXPECT_THAT(MeasureFrequencies(0), ElementsAre(4, 8));
     EXPECT_THAT(MeasureFrequencies(1), ElementsAre(12, 16));
   }
+}
+
+TEST_F(AudioTracksTest, APairThatIsLoudFromItsFirstSampleIsNotSilent) {
+  RunScript(
+      R"sh(generate $V -f lavfi -i 'aevalsrc=sin(3000*t)|0|cos(3000*t)|0:s=48000' -t 0.2 -c:a pcm_s16le in.mxf)sh");
+  EXPECT_EQ(BuildAudioLanguages({"in.mxf"}).size(), 2);
 }
 
 TEST_F(AudioTracksTest, KeepsSurroundSoundOrWarns) {

@@ -149,17 +149,18 @@ TEST_F(EditedSourceTest, ALadderWithALaterTenBitPartIsRefused) {
   EXPECT_THAT(BuildTitle({"in.ts", "in.ts"}).error().message, HasSubstr("yuv422p10le"));
 }
 
-TEST_F(EditedSourceTest, TheSubtitlesOfAnMp4FileAreKeptOrReported) {
+TEST_F(EditedSourceTest, TheSubtitlesOfAnMp4FileAreKept) {
   RunScript(
       R"(printf '1\n00:00:01,000 --> 00:00:02,000\nA\n\n2\n00:00:03,000 --> 00:00:03,500\nB\n' >text.srt
       generate $V -i text.srt -bf 0 -c:s mov_text -movflags frag_keyframe+empty_moov fragments.mp4
       generate $V -i text.srt -c:s ttml ttml.mp4)");
-  BuildTitle({"fragments.mp4"}).value();
-  EXPECT_THAT(
-      ReadFile(GetPath("title") / GetSubtitleFileName("und")).value(),
-      AllOf(HasSubstr("00:01.000 --> 00:02.000\nA"), HasSubstr("00:03.000 --> 00:03.500\nB")));
-  BuildTitle({"ttml.mp4"}).value();
-  EXPECT_THAT(warnings_, ElementsAre(AllOf(HasSubstr("ttml"), HasSubstr("omitted"))));
+  for (const char* name : {"fragments.mp4", "ttml.mp4"}) {
+    BuildTitle({name}).value();
+    EXPECT_THAT(
+        ReadFile(GetPath("title") / GetSubtitleFileName("und")).value(),
+        AllOf(HasSubstr("00:01.000 --> 00:02.000\nA"), HasSubstr("00:03.000 --> 00:03.500\nB")))
+        << name;
+  }
 }
 
 }  // namespace

@@ -101,9 +101,7 @@ TEST_F(StillPictureTest, ALongLastFrameKeepsItsDuration) {
                           audio));
     EXPECT_NEAR(ToSeconds(BuildTitle({"in.mp4"}).value()->duration()), duration_s, 0.5) << audio;
   }
-  // A known issue: a ladder's video is copied, so it has no repeats.
-  const double ladder_duration_s = ToSeconds(BuildTitle({"in.mp4", "in.mp4"}).value()->duration());
-  EXPECT_NONFATAL_FAILURE(EXPECT_GT(ladder_duration_s, 4.5), "ladder_duration_s");
+  EXPECT_NEAR(ToSeconds(BuildTitle({"in.mp4", "in.mp4"}).value()->duration()), 7, 0.5);
 }
 
 }  // namespace

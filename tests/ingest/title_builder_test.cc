@@ -70,7 +70,7 @@ TEST_F(TitleBuilderTest, DeinterlacesAndSquaresPixels) {
   RunScript(
       "generate -f lavfi -i testsrc2=s=128x90:r=50:d=2 -vf interlace -aspect 16:9 "
       "-c:v mpeg2video -flags +ilme+ildct in.mpg");
-  EXPECT_EQ(BuildTitle({"in.mpg"}).value()->frame_count(), 50);
+  EXPECT_EQ(BuildTitle({"in.mpg"}).value()->frame_count(), 100);
   EXPECT_THAT(ProbeValues("v", "frame=interlaced_frame"), Each("0"));
   EXPECT_THAT(ProbeValues("v", "stream=width"), Each("160"));
 }
