@@ -1,7 +1,6 @@
 #include "protocol/guard_margin.h"
 
 #include <algorithm>
-#include <cmath>
 
 #include "protocol/path_timing.h"
 #include "smoothing/join.h"
@@ -12,15 +11,6 @@ namespace {
 // TCP retransmits a lost last segment of a write after this many round trips (RFC 8985).
 constexpr int kTailLossProbeRoundTripCount = 2;
 constexpr Duration kMaxGuardMargin = kFailoverGuardTime - kMinGuardTime;
-// Ten segments (RFC 6928).
-constexpr Bytes kInitialWindowSize(10 * 1448);
-
-// The inverse of ComputeGuardMargin: the longest round trip that `margin` covers.
-Duration ComputeCoveredRoundTrip(Duration margin) {
-  const Duration base_time = ComputeRequiredGuardTime(0s);
-  const int64_t round_trip_count = (ComputeRequiredGuardTime(1s) - base_time) / 1s;
-  return (kMinGuardTime + margin - base_time) / round_trip_count;
-}
 
 }  // namespace
 
@@ -50,14 +40,6 @@ Duration ChooseBaseStartupDelay(Duration margin, bool is_interrupted) {
   // margin is at least kMinGuardTime, and follows no failure.
   const Duration handshake_time = margin < kMinGuardTime ? absorbed_margin / 2 : 0us;
   return kDefaultStartupDelay - absorbed_margin - handshake_time;
-}
-
-Duration ComputeBurstTransferTime(Bytes burst_size, Duration margin,
-                                  std::optional<Rate> access_rate) {
-  // Slow start doubles the window in each round trip, and the first window takes one too.
-  const double round_trip_count = std::log2(2 + burst_size / kInitialWindowSize);
-  return FromSeconds(ToSeconds(ComputeCoveredRoundTrip(margin)) * round_trip_count) +
-         (access_rate ? burst_size / *access_rate : 0us);
 }
 
 }  // namespace wavelength

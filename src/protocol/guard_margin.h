@@ -1,7 +1,5 @@
 #pragma once
 
-#include <optional>
-
 #include "base/units.h"
 
 // How much buffered video a stream needs on its viewer's network path. The client's start rule, the
@@ -34,10 +32,5 @@ Duration RaiseGuardMargin(Duration failed_margin);
 // bound of a failover, so a higher rate builds the first part of its margin, and makes up for
 // its handshakes.
 Duration ChooseBaseStartupDelay(Duration margin, bool is_interrupted);
-
-// The time from a media request until a new connection has delivered `burst_size`, at the round
-// trip that needs `margin` and within `access_rate`. A raised margin stands for a lossy path.
-Duration ComputeBurstTransferTime(Bytes burst_size, Duration margin,
-                                  std::optional<Rate> access_rate);
 
 }  // namespace wavelength

@@ -81,14 +81,14 @@ TEST(StartBurstTest, PlayAndSeekSendTheWholeStartupAtOnce) {
   }
 }
 
-TEST(StartBurstTest, DelayCoversSlowStartAndTheAccessRate) {
+TEST(StartBurstTest, DelayCoversOnlyTheAccessRate) {
   TestNetwork network({});
   pb::StreamRequest request = network.MakeRequest();
   request.set_guard_margin_us(ComputeGuardMargin(80ms).count());
   StreamId id = StartStream(network, request);
-  const auto round_trip_count = GetStartupDelay(network, id) / kSlowestAccessPath.round_trip;
-  EXPECT_GE(14'480 * ((1 << round_trip_count) - 1), WriteStartPlan(network, id).burst_end_offset());
-  EXPECT_LT(GetStartupDelay(network, id), 500ms);
+  EXPECT_EQ(GetStartupDelay(network, id), 1ms);
+  EXPECT_EQ(Duration(WriteStartPlan(network, id).send_schedule().time_us(0)),
+            -kDefaultStartupDelay - ComputeGuardMargin(80ms));
 
   request = network.MakeRequest();
   request.set_max_rate_bps((8_Mbps).count());
@@ -160,6 +160,16 @@ TEST(StartBurstTest, ClientThatWouldNotAwaitABurstGetsThePacedStartup) {
   pb::StreamRequest request = network.MakeRequest();
   request.clear_awaits_burst();
   EXPECT_EQ(GetStartupDelay(network, StartStream(network, request)), kDefaultStartupDelay);
+}
+
+TEST(StartBurstTest, StockPlayerGetsABurstWithoutAskingForIt) {
+  TestNetwork network({});
+  pb::StreamRequest request = network.MakeRequest();
+  request.clear_awaits_burst();
+  request.set_is_stock_player(true);
+  const StreamId id = StartStream(network, request);
+  EXPECT_GT(WriteStartPlan(network, id).burst_end_offset(), 0);
+  EXPECT_EQ(GetStartupDelay(network, id), 1ms);
 }
 
 TEST(StartBurstTest, RestartAfterAStallHasNoBurst) {

@@ -225,6 +225,17 @@ TEST_F(ClientCoreTest, WaitsForTheEndOfALateBurstAlthoughItHasTheStartLead) {
   EXPECT_TRUE(core.is_behind_relay());
 }
 
+TEST_F(ClientCoreTest, StartsWhenItsBurstArrivesAndNeedsNoBackpressureWithinTheClockTolerance) {
+  core.Start(now);
+  SendReply(MakeAdmission());
+  SendReply({.relay = "relay-0"});
+  core.HandleMediaResponse(-1ms, now, now, /*burst_end_offset=*/kFrameSize * 10);
+  AdvanceClock(30ms);
+  DeliverFrames(10);
+  EXPECT_THAT(event_times[kPlaybackStarted], ElementsAre(30ms));
+  EXPECT_FALSE(core.is_behind_relay());
+}
+
 TEST_F(ClientCoreTest, StallDuringAReconnectionEndsOnTheSameConnection) {
   StartPlayback(5);
   AdvanceClock(400ms);

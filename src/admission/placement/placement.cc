@@ -243,12 +243,13 @@ class PathSearch {
 };
 
 // A playback that a stall or a failure has interrupted needs the most reliable plan instead, and a
-// startup at the floor rate the lowest load.
+// startup at the floor rate the lowest load. A stock player starts when it has enough data, so a
+// burst only reduces the time by which its clock can lead the relay's.
 bool MayStartWithBurst(const PlannedStream& stream, const PlaybackPosition& position,
                        const PlacementRules& rules, const SendOptions& options) {
-  return stream.awaits_burst && !position.clock_origin && !position.is_connected &&
-         !IsInterrupted(stream, position) && rules.priority <= Priority::kChange &&
-         !options.max_floor_multiple;
+  return (stream.awaits_burst || stream.is_stock_player) && !position.clock_origin &&
+         !position.is_connected && !IsInterrupted(stream, position) &&
+         rules.priority <= Priority::kChange && !options.max_floor_multiple;
 }
 
 }  // namespace
@@ -261,25 +262,19 @@ PlacementFailure StreamPlacer::PlaceStream(const PlannedStream& stream, Reservat
   return failure;
 }
 
-// The delay shifts the whole schedule, so it precedes the search whose path determines it.
+// A burst shifts the whole schedule, so a start whose burst does not fit needs a second search.
 PlacementFailure StreamPlacer::PlaceStart(const PlannedStream& stream, Reservation draft,
                                           const PlacementRules& rules) {
-  Duration required_delay{};
-  for (const Duration queue_delay : kBurstQueueDelays) {
-    if (queue_delay < required_delay) continue;
-    std::optional<Reservation> burst = DraftBurstStart(stream, draft, queue_delay);
-    if (!burst) break;
+  if (std::optional<Reservation> burst = DraftBurstStart(stream, draft)) {
     PathSearch search(ledger_, streams_, random_, draft_load_, stream, *std::move(burst), rules);
-    if (const PlacementFailure failure = search.Run()) {
-      // `draft` has the same rates, so a second search would double the cost of a refusal.
-      if (rules.priority == Priority::kAdmission) return failure;
-      break;
+    const PlacementFailure failure = search.Run();
+    // `draft` has the same rates, so a second search would double the cost of a refusal.
+    if (failure && rules.priority == Priority::kAdmission) return failure;
+    if (!failure && FitsBurstBacklogs(ledger_, search.draft())) {
+      ReserveBurst(ledger_, search.draft());
+      search.CommitDraft();
+      return std::nullopt;
     }
-    required_delay = ComputeBurstQueueDelay(ledger_, search.draft());
-    if (required_delay > queue_delay) continue;
-    ReserveBurst(ledger_, search.draft());
-    search.CommitDraft();
-    return std::nullopt;
   }
   return PlaceStream(stream, std::move(draft), rules);
 }

@@ -91,7 +91,7 @@ class StreamPlacer {
   PlacementFailure PlanAdmission(const PlannedStream& stream);
 
  private:
-  // As PlaceStream, with the shortest startup for whose burst the links have capacity.
+  // As PlaceStream, with a start burst if the links have capacity for it.
   PlacementFailure PlaceStart(const PlannedStream& stream, Reservation draft,
                               const PlacementRules& rules);
 

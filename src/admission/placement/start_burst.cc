@@ -1,12 +1,13 @@
 #include "admission/placement/start_burst.h"
 
-#include "protocol/guard_margin.h"
-
 namespace wavelength {
 namespace {
 
 // For this long, the idle rate at the last burst also bounds what the link has drained since.
 constexpr Duration kIdleRateLifetime = 5s;
+
+// A startup delay of 0 denotes a plan without a startup.
+constexpr Duration kMinBurstDelay = 1ms;
 
 // The bytes that `hop` transfers during the startup of `reservation`.
 Bytes ComputeStartupSize(const Reservation& reservation, const HopSchedule& hop) {
@@ -43,11 +44,9 @@ void VisitBurstLinks(Ledger& ledger, const Reservation& reservation, auto visit)
 
 }  // namespace
 
-std::optional<Reservation> DraftBurstStart(const PlannedStream& stream, const Reservation& draft,
-                                           Duration queue_delay) {
-  const Duration delay =
-      queue_delay + ComputeBurstTransferTime(ComputeStartupSize(draft, *draft.send),
-                                             stream.guard_margin, stream.access_rate);
+std::optional<Reservation> DraftBurstStart(const PlannedStream& stream, const Reservation& draft) {
+  Duration delay = kMinBurstDelay;
+  if (stream.access_rate) delay += ComputeStartupSize(draft, *draft.send) / *stream.access_rate;
   if (delay >= draft.startup_delay) return std::nullopt;
   Reservation burst = draft;
   burst.skipped_delay = draft.startup_delay - delay;
@@ -56,8 +55,8 @@ std::optional<Reservation> DraftBurstStart(const PlannedStream& stream, const Re
   return burst;
 }
 
-Duration ComputeBurstQueueDelay(Ledger& ledger, const Reservation& reservation) {
-  Duration delay{};
+bool FitsBurstBacklogs(Ledger& ledger, const Reservation& reservation) {
+  bool fits = true;
   VisitBurstLinks(ledger, reservation, [&](LedgerResource& link, Bytes burst_size) {
     const ResourceBudget& budget = link.budget;
     const BurstBacklog backlog = ComputePresentBacklog(ledger, link);
@@ -68,10 +67,10 @@ Duration ComputeBurstQueueDelay(Ledger& ledger, const Reservation& reservation) 
     // A node's link is measured below its load only in a drop. A shared link also is between two
     // probes, and is_saturated tells of its drops.
     const bool is_unmeasured = (link.id.is_shared_link() ? rate : backlog.idle_rate) == Rate();
-    delay = is_unmeasured || is_congested ? Duration::max()
-                                          : std::max(delay, (backlog.size + burst_size) / rate);
+    fits &=
+        !is_unmeasured && !is_congested && backlog.size + burst_size <= rate * kMaxBurstBacklogTime;
   });
-  return delay;
+  return fits;
 }
 
 bool FitsBurstLimits(Ledger& ledger, const Reservation& reservation) {

@@ -183,8 +183,9 @@ class LoadShedder {
     if (!reservation.send || !streams_.GetEntry(stream.id).UsesLink(link_)) return false;
     if (option.action == PlanAction::kSuspendDisconnected) return !reported.IsPlaying();
     if (option.action == PlanAction::kExtendStartup) {
-      return option.harm == Harm::kPlayback ? reported.IsStarting() && reservation.has_burst()
-                                            : reported.CanExtendStartup();
+      return option.harm == Harm::kPlayback
+                 ? reported.IsStarting() && reservation.has_burst() && !stream.is_stock_player
+                 : reported.CanExtendStartup();
     }
     if (!reported.CanChangeSchedule()) return false;
     switch (option.action) {

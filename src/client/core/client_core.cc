@@ -237,6 +237,7 @@ void ClientCore::HandleMediaResponse(Duration relay_clock, Instant request_time,
   playout_.StallIfAheadOfRelay(relay_clock, request_time);
   playout_.set_start_lead(timeouts_.GetStartLead());
   playout_.set_burst_end_offset(burst_end_offset);
+  relay_clock_zero_ = request_time - relay_clock;
   if (!playout_.is_clock_running()) {
     // The plan assumes that this client has kept playing, and a stall since the locate call does
     // not explain the difference.
@@ -295,7 +296,7 @@ void ClientCore::RestartClockIfBuffered(Instant now) {
   // The new plan has more guard time.
   if (now > locate_time_ + kRebufferTimeout) return ReconnectMedia(now);
   if (!playout_.HasStartLead()) return;
-  is_behind_relay_ = true;
+  is_behind_relay_ = now - relay_clock_zero_ - buffer().position() > kClockTolerance;
   playout_.StartClock(buffer().position(), now);
   AdvancePlayout(now);
 }

@@ -56,8 +56,8 @@ class ClientCore final : private PlayoutListener {
   const PlayoutBuffer& buffer() const { return playout_.buffer(); }
   const ClientTimeouts& timeouts() const { return timeouts_; }
   bool is_playing() const { return playout_.is_playing(); }
-  // Whether the relay's clock can be ahead of the playout clock. Its schedule can then exceed the
-  // buffer, so the driver must read at most GetFreeSpace().
+  // Whether the relay's clock can lead the playout clock by over kClockTolerance. Its schedule can
+  // then exceed the buffer, so the driver must read at most GetFreeSpace().
   bool is_behind_relay() const {
     return phase_ == Phase::kReceiving && (is_behind_relay_ || !is_clock_running());
   }
@@ -126,6 +126,7 @@ class ClientCore final : private PlayoutListener {
   std::optional<int> received_rendition_;
   // Since the last frame that arrived on a connection's clock.
   size_t reconnect_count_ = 0;
+  Instant relay_clock_zero_;  // The earliest time at which the relay's clock can have read 0.
   bool is_behind_relay_ = false;
   bool has_relay_failed_ = false;
   bool is_suspended_ = false;

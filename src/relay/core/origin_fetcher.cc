@@ -69,6 +69,16 @@ bool OriginFetcher::LacksOrigin(RelayStream& stream, Instant now) const {
          stream.window().GetAvailableEnd(plan) < plan.end_offset;
 }
 
+void OriginFetcher::ReassignReads(const RelayStream& stream, StreamId id) {
+  for (const std::string* origin : {&stream.plan().origin, &stream.plan().backup_origin}) {
+    const auto path = paths_.find(*origin);
+    if (path == paths_.end()) continue;
+    for (auto& [read_id, read] : path->second.reads) {
+      if (read.stream_id == stream.id()) read.stream_id = id;
+    }
+  }
+}
+
 std::optional<BufferRange> OriginFetcher::FindReadDestination(const std::string& origin,
                                                               ReadId id) {
   RelayStream* stream = FindReader(paths_[origin].reads, id);
@@ -161,7 +171,7 @@ bool OriginFetcher::TrySwitchOrigin(RelayStream& stream, Instant now) {
   const bool is_switched = stream.origins().TrySelectAlternate();
   stream.MarkOffPlan(now);
   counters_.origin_switch_count += is_switched;
-  if (!stream.plan().is_range_probe && stream.TakeOffPlanReport(now)) {
+  if (stream.plan().is_known_to_controller() && stream.TakeOffPlanReport(now)) {
     effects_.SendReport(stream.MakeReport(pb::REPORT_OFF_PLAN, now));
   }
   return is_switched;
@@ -175,6 +185,7 @@ bool OriginFetcher::CanBeginRead(RelayStream& stream) const {
   const auto pending_count = static_cast<int64_t>(stream.window().pending_read_count());
   if (pending_count == 0) return true;
   if (pending_count >= kMaxPendingReadCount) return false;
+  if (stream.window().GetRequestedOffset() < stream.plan().burst_end_offset) return true;
   const TransferSchedule& schedule = stream.plan().fetch_schedule;
   const Duration read_time = GetMaxReadTime(stream.origins().current());
   const Duration end_clock = schedule.GetTime(stream.window().fetched_offset()) + read_time;

@@ -36,6 +36,10 @@ class OriginFetcher {
   bool AreOriginsDown(const RelayPlan& plan) const;
   // False if AreOriginsDown is false for every stream.
   bool MayBePartitioned() const { return monitor_.down_count() >= 2; }
+  // Whether a read from `origin` would wait behind others.
+  bool IsCongested(const std::string& origin, Instant now);
+  // Stream `id` has taken over the window of `stream`, with its pending reads.
+  void ReassignReads(const RelayStream& stream, StreamId id);
 
   // RelayCore documents these.
   std::optional<BufferRange> FindReadDestination(const std::string& origin, ReadId id);
@@ -76,8 +80,8 @@ class OriginFetcher {
   // How long a read takes at most, unless it waits behind other reads.
   Duration GetMaxReadTime(const std::string& origin) const;
   // Whether the stream has fewer pending reads than its rate and its origin's round trip need.
+  // A start burst is reserved as a whole, so none of its reads waits for an earlier one.
   bool CanBeginRead(RelayStream& stream) const;
-  bool IsCongested(const std::string& origin, Instant now);
   // The deadline of the stream's read at `offset`. On a congested path, a cache fill yields to
   // viewers until a stream is about to send its next bytes.
   Instant ComputeReadDeadline(RelayStream& stream, Bytes offset, Instant now);

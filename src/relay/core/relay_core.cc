@@ -37,6 +37,7 @@ void RelayCore::HandleOriginFailure(const std::string& origin, Instant now) {
 
 Instant RelayCore::Flush(Instant now) {
   while (expirations_.GetEarliestDeadline() <= now) ExpirePendingState(expirations_.Pop(), now);
+  prefetcher_.DiscardExpiredPrefetches(now);
   while (RelayStream* stream = steps_.PopDueStream(now)) StepStream(*stream, now);
   // Writes come first, because they free the buffer that the reads fill.
   const Instant send_time = sender_.Flush(now);
@@ -89,7 +90,7 @@ void RelayCore::EraseStream(RelayStream& stream, Instant now) {
 }
 
 void RelayCore::SendReport(const RelayStream& stream, pb::ReportKind kind, Instant now) {
-  if (!stream.plan().is_range_probe) effects_.SendReport(stream.MakeReport(kind, now));
+  if (stream.plan().is_known_to_controller()) effects_.SendReport(stream.MakeReport(kind, now));
 }
 
 }  // namespace wavelength

@@ -7,6 +7,7 @@
 
 #include "node/core/deadline_queue.h"
 #include "protocol/node.pb.h"
+#include "relay/core/burst_prefetcher.h"
 #include "relay/core/origin_fetcher.h"
 #include "relay/core/relay_counters.h"
 #include "relay/core/relay_effects.h"
@@ -63,7 +64,7 @@ class RelayCore {
   Instant Flush(Instant now);
 
   const RelayCounters& counters() const { return counters_; }
-  size_t stream_count() const { return streams_.size(); }
+  size_t stream_count() const { return streams_.size() - prefetcher_.prefetch_count(); }
   size_t viewer_count() const { return stream_by_viewer_.size(); }
 
  private:
@@ -122,6 +123,7 @@ class RelayCore {
   StepScheduler steps_;
   ViewerSender sender_;
   OriginFetcher fetcher_;
+  BurstPrefetcher prefetcher_{streams_, resources_, fetcher_};
 };
 
 }  // namespace wavelength

@@ -10,6 +10,7 @@ void RelayCore::HandleCommand(const pb::NodeCommand& command, Instant now) {
   command_time_ = now;
   if (command.is_revoked()) {
     prepared_plans_.clear();
+    prefetcher_.DiscardAllPrefetches();
     while (!streams_.empty()) EraseStream(streams_.begin()->second, now);
     return;
   }
@@ -29,7 +30,8 @@ void RelayCore::HandleCommand(const pb::NodeCommand& command, Instant now) {
   }
   if (command.query_all_streams()) {
     for (const auto& [id, stream] : streams_) {
-      if (!stream.plan().is_range_probe) SendCommandReport(id, pb::REPORT_PROGRESS, 0, now);
+      if (stream.plan().is_known_to_controller())
+        SendCommandReport(id, pb::REPORT_PROGRESS, 0, now);
     }
   }
 }
@@ -49,6 +51,7 @@ void RelayCore::PreparePlan(const pb::StreamPlan& message, Instant now) {
     return SendCommandReport(id, pb::REPORT_REJECTED, message.generation(), now);
   }
   fetcher_.WatchOrigins(*plan, now);
+  prefetcher_.StartPrefetch(id, *plan, now);
   prepared_plans_.insert_or_assign(id, std::move(*plan));
   expirations_.Push(now + kPreparedPlanLifetime, id);
   ResumeHeldRequest(id, now);
@@ -67,7 +70,9 @@ void RelayCore::CommitPlan(StreamId id, uint64_t generation, Instant now) {
   const bool is_switch =
       stream && (stream->KeepsViewer(plan) || plan.clock_mode == pb::CLOCK_UNCHANGED) &&
       stream->plan().splice_map.FindFirstDifference(plan.splice_map) != kUnboundedOffset;
-  StepStream(ActivatePlan(id, std::move(plan), now), now);
+  RelayStream& active_stream = ActivatePlan(id, std::move(plan), now);
+  prefetcher_.AdoptPrefetch(active_stream);
+  StepStream(active_stream, now);
   if (is_switch) SendCommandReport(id, pb::REPORT_APPLIED, generation, now);
 }
 
@@ -75,6 +80,7 @@ void RelayCore::ReleaseStream(StreamId id, uint64_t generation, Instant now) {
   const auto prepared = prepared_plans_.find(id);
   if (prepared != prepared_plans_.end() && prepared->second.generation <= generation) {
     prepared_plans_.erase(prepared);
+    prefetcher_.DiscardPrefetch(id);
   }
   RelayStream* stream = FindStream(streams_, id);
   if (stream && stream->plan().generation <= generation) EraseStream(*stream, now);

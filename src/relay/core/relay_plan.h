@@ -50,6 +50,10 @@ struct RelayPlan {
   // The plan serves a few bytes of another stream to a player that probes it. It exists only in
   // the relay, and ends with its request.
   bool is_range_probe = false;
+  // The plan reads another stream's burst before its commit; see BurstPrefetcher.
+  bool is_prefetch = false;
+
+  bool is_known_to_controller() const { return !is_range_probe && !is_prefetch; }
 };
 
 }  // namespace wavelength

@@ -11,6 +11,13 @@ void StreamBuffer::Reset(Bytes offset) {
   first_block_number_ = end_block_number_ = 0;
 }
 
+void StreamBuffer::SwapBlocks(StreamBuffer& other) {
+  std::swap(base_offset_, other.base_offset_);
+  std::swap(first_block_number_, other.first_block_number_);
+  std::swap(end_block_number_, other.end_block_number_);
+  ring_.swap(other.ring_);
+}
+
 Bytes StreamBuffer::Extend(Bytes end_offset) {
   const Bytes block_size = allocator_.block_size();
   Reserve(end_offset - base_offset_ - block_size * first_block_number_);

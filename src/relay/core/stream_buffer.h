@@ -25,6 +25,9 @@ class StreamBuffer {
   // Frees all blocks and starts the window at `offset`.
   void Reset(Bytes offset);
 
+  // Exchanges the windows of two buffers that have the same allocator.
+  void SwapBlocks(StreamBuffer& other);
+
   // Grows the window to `end_offset`, or as far as the pool allows, and returns the offset reached.
   Bytes Extend(Bytes end_offset);
 

@@ -28,6 +28,13 @@ void StreamWindow::Truncate(Bytes offset) {
   fetched_offset_ = std::clamp(offset, sent_offset_, fetched_offset_);
 }
 
+void StreamWindow::SwapBytes(StreamWindow& other) {
+  own_buffer_.SwapBlocks(other.own_buffer_);
+  std::swap(sent_offset_, other.sent_offset_);
+  std::swap(fetched_offset_, other.fetched_offset_);
+  reads_.swap(other.reads_);
+}
+
 void StreamWindow::PublishAsCacheFill(const RelayPlan& plan) {
   published_fill_ = std::make_shared<CachedRendition>(resources_.allocator(), plan.title_version,
                                                       *plan.splice_map.LocateOffset(0_B));

@@ -30,6 +30,8 @@ class StreamWindow {
   void Seek(Bytes offset);
   // Drops the bytes from `offset`.
   void Truncate(Bytes offset);
+  // Exchanges the offsets, the own bytes and the pending reads. Neither window is a cache fill.
+  void SwapBytes(StreamWindow& other);
 
   // Makes the window, which must be new, a cache fill that other streams can find.
   void PublishAsCacheFill(const RelayPlan& plan);
