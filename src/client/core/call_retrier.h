@@ -50,6 +50,7 @@ class CallRetrier {
   const std::optional<Problem>& last_refusal() const { return last_refusal_; }
   // When the call last got kOverloaded.
   std::optional<Instant> last_shed_time() const { return last_shed_time_; }
+  bool has_timed_out() const { return timeout_count_ > 0; }
   bool has_failed_at_controller() const { return has_failed_at_controller_; }
 
  private:

@@ -39,6 +39,9 @@ constexpr Duration kRelayRefreshInterval = 10 * kViewerHeartbeatInterval;
 constexpr Duration kPlayRetryTimeout = 3s;
 // A leader that admits 2,000 plays a second answers a backlog of 120,000 within this time.
 constexpr Duration kShedPlayRetryTimeout = 1min;
+// A server without a reply may only be slow. This leaves time for two attempts with a doubled
+// timeout.
+constexpr Duration kSilentPlayRetryTimeout = 15s;
 // The leader keeps a parked stream for this long.
 constexpr Duration kStreamRetryTimeout = 2min;
 
@@ -197,6 +200,7 @@ bool ClientCore::HasCallExpired(StreamCallKind kind, Instant now) const {
   const std::optional<Instant> shed_time = retrier_.last_shed_time();
   if (kind == StreamCallKind::kPlay) {
     if (shed_time) return is_stop_requested_ || age >= kShedPlayRetryTimeout;
+    if (retrier_.has_timed_out() && !is_stop_requested_) return age >= kSilentPlayRetryTimeout;
     // The relays of an old list may all be gone.
     return age >= kPlayRetryTimeout &&
            (retrier_.last_refusal() || retrier_.has_failed_at_controller());

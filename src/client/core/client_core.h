@@ -24,7 +24,7 @@ class ClientCore final : private PlayoutListener {
   // relays and retry delays, so clients must differ in it.
   ClientCore(StreamCall request, ServerDirectory& servers, ClientEffects& effects, uint64_t seed);
 
-  // The viewer's commands. Start comes first; the others are valid in every later state.
+  // The viewer's commands. Start is called once; the others are valid in every state.
   void Start(Instant now);
   void Pause(Instant now);
   void Resume(Instant now);
@@ -55,6 +55,7 @@ class ClientCore final : private PlayoutListener {
   Bytes GetFreeSpace() const { return std::max(request_.buffer_size - buffer().level(), 0_B); }
   const PlayoutBuffer& buffer() const { return playout_.buffer(); }
   const ClientTimeouts& timeouts() const { return timeouts_; }
+  bool AwaitsReply(const CallAttempt& attempt) const { return retrier_.IsCurrent(attempt); }
   bool is_playing() const { return playout_.is_playing(); }
   // Whether the relay's clock can lead the playout clock by over kClockTolerance. Its schedule can
   // then exceed the buffer, so the driver must read at most GetFreeSpace().

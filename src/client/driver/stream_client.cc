@@ -62,6 +62,26 @@ std::optional<StreamSocket> StreamClient::DetachSocket() {
 }
 
 void StreamClient::SendCall(const CallAttempt& attempt, const StreamCall& call) {
+  if (call.kind != StreamCallKind::kPlay || !context_.defer_play_attempt ||
+      !std::exchange(has_sent_play_, true) || HasIdleConnection(attempt.server)) {
+    return SendAttempt(attempt, call);
+  }
+  context_.defer_play_attempt([client = weak_from_this(), attempt, call] {
+    const auto self = client.lock();
+    if (!self || !self->core_.AwaitsReply(attempt)) return false;
+    self->SendAttempt(attempt, call);
+    return true;
+  });
+}
+
+bool StreamClient::HasIdleConnection(const CallServer& server) const {
+  const UrlParts url = SplitUrlOrEmpty(server.relay_url);
+  return std::ranges::any_of(idle_connections_, [&](const auto& connection) {
+    return connection->IsUsableFor(url, kMaxIdleConnectionAge);
+  });
+}
+
+void StreamClient::SendAttempt(const CallAttempt& attempt, const StreamCall& call) {
   if (attempt.server.is_relay()) return SendRelayCall(attempt, call);
   SpawnTask(context_.loop.executor(),
             RunControllerCall(weak_from_this(), http_client_, GetServerUrl(attempt.server), attempt,

@@ -88,11 +88,13 @@ class StreamClient final : public std::enable_shared_from_this<StreamClient>,
                                   std::shared_ptr<HttpClient> http_client, std::string url,
                                   CallAttempt attempt, HttpRequest request,
                                   HttpCallOptions options);
+  void SendAttempt(const CallAttempt& attempt, const StreamCall& call);
   void SendRelayCall(const CallAttempt& attempt, const StreamCall& call);
   void HandleRelayResponse(const CallAttempt& attempt, const UrlParts& url,
                            Result<RelayResponse> response);
   void HandleResponse(const CallAttempt& attempt, const Result<HttpResponse>& response);
   const std::string& GetServerUrl(const CallServer& server) const;
+  bool HasIdleConnection(const CallServer& server) const;
   // Null if no idle connection to the server of `url` is younger than `max_age`.
   std::shared_ptr<RelayConnector> TakeIdleConnection(const UrlParts& url, Duration max_age);
   void StartConnector(const UrlParts& url);  // Unless the present one is usable for `url`.
@@ -112,6 +114,7 @@ class StreamClient final : public std::enable_shared_from_this<StreamClient>,
   std::optional<MediaConnection> connection_;
   std::unique_ptr<FrameParser> frame_parser_;
   bool applies_backpressure_;
+  bool has_sent_play_ = false;
   bool is_polling_ = false;
   bool has_reported_finish_ = false;
   Instant timer_expiry_ = Instant::max();

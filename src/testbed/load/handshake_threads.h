@@ -14,6 +14,8 @@ class HandshakeThreads {
   explicit HandshakeThreads(const TlsContext* shared_tls);
   ~HandshakeThreads();
 
+  Executor new_viewer_executor() const { return new_viewer_loop_.executor(); }
+
  private:
   EventLoop admitted_viewer_loop_{"handshakes"};
   EventLoop new_viewer_loop_{"play-handshakes"};  // Has the lowest CPU priority.

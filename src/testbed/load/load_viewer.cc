@@ -28,7 +28,9 @@ void LoadViewer::SendPlay(Duration scheduled_time) {
   client_ = std::make_shared<StreamClient>(population_.context, options,
                                            static_cast<StreamObserver&>(*this));
   recorder_.SetCommandTime(scheduled_time);
-  client_->ExecuteCommand(&ClientCore::Start);
+  population_.play_starter.StartPlay([client = std::weak_ptr(client_)] {
+    if (const auto self = client.lock()) self->ExecuteCommand(&ClientCore::Start);
+  });
 }
 
 void LoadViewer::RecordPhase(ViewerEventKind kind, int64_t value, std::string_view detail) {

@@ -8,6 +8,7 @@
 #include "media/synthetic_recipe.h"
 #include "scenario/request_source.h"
 #include "testbed/load/history_writer.h"
+#include "testbed/load/play_starter.h"
 
 namespace wavelength {
 
@@ -56,6 +57,7 @@ struct ViewerPopulation {
   const Scenario& scenario;
   Instant start_time;
   ClientContext context;
+  PlayStarter play_starter{context.loop.executor()};
   ViewerHistoryWriter history;
   std::vector<RelayList> relays_by_region;  // What a viewer knows when it presses play.
   Bytes played_size;                        // Up to each viewer's last event or AdvancePlayout.
