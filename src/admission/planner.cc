@@ -315,7 +315,9 @@ StreamChange Planner::SuspendStream(StreamId id, ResourceId link, LedgerTime now
 
 StreamChange Planner::ParkStream(StreamId id, LedgerTime now, pb::ChangeCause cause) {
   Components& state = components_->AdvanceTo(now);
-  return state.streams.ParkStream(state.streams.Get(id), cause);
+  const PlannedStream& stream = state.streams.Get(id);
+  state.queue.CountDeparture(stream);
+  return state.streams.ParkStream(stream, cause);
 }
 
 StreamChange Planner::EndStream(StreamId id, pb::ChangeCause cause, LedgerTime now) {

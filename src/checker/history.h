@@ -55,6 +55,8 @@ struct History {
   std::vector<ValueInterval<Duration>> relay_partitions;
   // A record may seem this much later than a viewer's event that it preceded.
   Duration clock_tolerance = kLocalClockTolerance;
+  // For how long a viewer's program may have been stopped while its kernel held media.
+  Duration max_read_delay{};
 };
 
 using TitlesByVersion = std::unordered_map<uint64_t, const Title*>;

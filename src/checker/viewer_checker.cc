@@ -181,7 +181,7 @@ class PlayChecker {
   void HandleConnection(const ViewerEvent& event) {
     const ViewerEvent* previous_connection = std::exchange(connection_, &event);
     const auto uses_relay = [&](const AuditedState& state) { return state.relay == event.detail; };
-    if (!HasState(event.time - kFailoverBound, event.time, uses_relay)) {
+    if (!HasState(event.time - history_.max_read_delay - kFailoverBound, event.time, uses_relay)) {
       AddViolation(
           ViolationKind::kUnrecordedChange, event.time,
           fmt::format("was served by {}, which was not its relay in the log", event.detail));

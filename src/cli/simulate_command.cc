@@ -74,7 +74,8 @@ CommandAction ConfigureSimulate(CLI::App& command) {
   const auto arguments = std::make_shared<SimulateArguments>();
   const std::map<std::string, FaultProfile> profiles{{"none", FaultProfile::kNone},
                                                      {"single", FaultProfile::kSingle},
-                                                     {"overlapping", FaultProfile::kOverlapping}};
+                                                     {"overlapping", FaultProfile::kOverlapping},
+                                                     {"starvation", FaultProfile::kStarvation}};
   CLI::Option* scenario =
       command.add_option("SCENARIO", arguments->scenario_file,
                          "A scenario file (default: each seed draws a scenario)");

@@ -3,7 +3,6 @@
 #include <algorithm>
 
 #include "checker/checker.h"
-#include "protocol/timing.h"
 #include "simulation/fault_intervals.h"
 
 namespace wavelength {
@@ -28,22 +27,6 @@ std::vector<ViolationKind> ListExcusedKinds(const SimulationPlan& plan) {
   if (!SupportsTimeBounds(plan.scenario.network))
     return {kStall, kLateFailover, kLateRenegotiation};
   return {};
-}
-
-// Several failures can hide a viewer and its relay from the controller, which cannot be told from a
-// viewer that has vanished.
-void IgnoreUnreachableViewers(const DurableLog& log, History& history) {
-  for (ViewerEvent& event : history.viewer_events) {
-    if (event.kind != ViewerEventKind::kLost) continue;
-    const auto is_recent = [&](const NodeFailure& failure) {
-      return failure.start < event.time &&
-             failure.end.value_or(event.time) > event.time - kVanishTimeout;
-    };
-    if (log.streams().at(event.stream_id)->cause() == pb::CAUSE_VANISH &&
-        std::ranges::count_if(history.failures, is_recent) > 1) {
-      event.kind = ViewerEventKind::kEnded;
-    }
-  }
 }
 
 Duration GetFailoverTarget(const Scenario& scenario) {
@@ -105,9 +88,7 @@ HistoryReport CheckRecordedHistory(const SimulationPlan& plan, History history,
     // Simulated controllers get the true time as their Unix time.
     history.shard_logs[batch->shard()].push_back({Duration(batch->unix_time_us()), batch});
   }
-  if (plan.has_overlapping_faults) {
-    IgnoreUnreachableViewers(world.log, history);
-  } else {
+  if (!plan.has_overlapping_faults) {
     history.relay_partitions = ListFaultIntervals(plan.scenario, HidesViewersFromControllers);
   }
   HistoryReport report = CheckHistory(std::move(history));

@@ -29,8 +29,8 @@ class PlanGenerator {
     DrawLoad();
     plan_.model.network_latency = ChooseOption({100us, 500us, 3000us});
     plan_.model.store_error_probability = profile == kNone ? 0 : ChooseOption({0.0, 0.02});
-    plan_.has_overlapping_faults = profile == kOverlapping;
-    plan_.checks_targets = profile != kOverlapping;
+    plan_.has_overlapping_faults = profile == kOverlapping || profile == kStarvation;
+    plan_.checks_targets = !plan_.has_overlapping_faults;
     if (profile != kNone) DrawFaults();
     DrawSlowParts();
     scenario_.network =
@@ -38,6 +38,7 @@ class PlanGenerator {
     scenario_.admission.min_relays_for_floor_backups = ChooseOption({3, 10});
     plan_.model.controller_only_viewer_fraction = ChooseOption({0.0, 0.0, 0.3, 1.0});
     plan_.model.cold_cache_viewer_fraction = ChooseOption({0.0, 0.2});
+    if (profile == kStarvation) DrawStarvations();
     return std::move(plan_);
   }
 
@@ -143,6 +144,19 @@ class PlanGenerator {
     if (!plan_.has_overlapping_faults) return;
     if (random_.DrawBernoulli(0.1)) model.store_latency = DrawDuration(0.05, 0.3);
     if (random_.DrawBernoulli(0.1)) model.node_answer_delay = DrawDuration(0.05, 0.2);
+  }
+
+  // The longest stops exceed kVanishTimeout, and the shortest runs are less than a round trip.
+  void DrawStarvations() {
+    for (const char* group : {"viewers", "controllers", "origins", "relays"}) {
+      if (!random_.DrawBernoulli(0.5)) continue;
+      const Duration start_time = DrawDuration(0.5, 10);
+      const Duration end_time = std::min(start_time + DrawDuration(10, 25), scenario_.duration);
+      plan_.starvations.push_back({.group = group,
+                                   .period = {start_time, end_time},
+                                   .stop_time = DrawDuration(0.1, ChooseOption({1.0, 4.0, 15.0})),
+                                   .run_time = DrawDuration(0.001, ChooseOption({0.02, 0.5}))});
+    }
   }
 
   void DrawFaults() {

@@ -10,6 +10,7 @@ enum class FaultProfile {
   kNone,
   kSingle,       // One fault at a time, with time to recover: every promise must hold.
   kOverlapping,  // Any number at once.
+  kStarvation,   // As kOverlapping, and whole roles lack CPU time. Only on request.
 };
 
 // Draws a small cluster, its settings, a load near its capacity, and faults. An absent `profile`

@@ -24,6 +24,35 @@ void SimulatedFaults::ApplyFault(const Fault& fault) {
   }
 }
 
+void SimulatedFaults::ScheduleStarvation(const Starvation& starvation) {
+  if (starvation.group == kViewersPeer) {
+    history_.max_read_delay = std::max(history_.max_read_delay, starvation.stop_time);
+  }
+  const auto schedule_action = [&](Duration time, bool is_stop) {
+    world_.clock.ScheduleAt(time, [this, group = starvation.group, is_stop] {
+      world_.WriteTrace(fmt::format("FAULT starvation {} is_stopped: {}", group, is_stop));
+      for (SimulatedHost* host : ListHosts(group)) is_stop ? host->Pause() : host->Resume();
+    });
+  };
+  const auto [start_time, end_time] = starvation.period;
+  for (Duration time = start_time; time < end_time;
+       time += starvation.stop_time + starvation.run_time) {
+    schedule_action(time, /*is_stop=*/true);
+    schedule_action(std::min(time + starvation.stop_time, end_time), /*is_stop=*/false);
+  }
+}
+
+std::vector<SimulatedHost*> SimulatedFaults::ListHosts(const std::string& group) {
+  std::vector<SimulatedHost*> hosts;
+  if (group == kViewersPeer) {
+    for (const auto& [number, host] : world_.viewer_hosts) hosts.push_back(host);
+    return hosts;
+  }
+  const std::vector<std::string> names = FindNodeGroup(world_.cluster, group).value();
+  for (const std::string& name : names) hosts.push_back(&world_.hosts.at(name));
+  return hosts;
+}
+
 void SimulatedFaults::RepairAll() {
   ResetLinkRates(world_);
   for (const StoreConfig& store : world_.cluster.stores) {

@@ -7,6 +7,7 @@
 #include "checker/history.h"
 #include "scenario/fault.h"
 #include "simulation/model/world.h"
+#include "simulation/simulation.h"
 
 namespace wavelength {
 
@@ -19,12 +20,14 @@ class SimulatedFaults {
 
   // `fault` must satisfy ValidateFault.
   void ApplyFault(const Fault& fault);
+  void ScheduleStarvation(const Starvation& starvation);
   void RepairAll();
 
  private:
   std::vector<std::string> SelectNodes(const Fault& fault, const FaultTarget& target);
   void SetCapacity(const Fault& fault, const FaultTarget& target);
   void ApplyToHost(const Fault& fault, SimulatedHost& host);
+  std::vector<SimulatedHost*> ListHosts(const std::string& group);
   void IsolateNode(const Fault& fault, const std::string& node);
 
   SimulatedWorld& world_;

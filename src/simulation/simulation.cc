@@ -74,6 +74,7 @@ Result<SimulationResult> RunSimulation(const SimulationPlan& plan, std::FILE* tr
   for (const Fault& fault : scenario.faults) {
     world.clock.ScheduleAt(fault.time, [&] { faults.ApplyFault(fault); });
   }
+  for (const Starvation& starvation : plan.starvations) faults.ScheduleStarvation(starvation);
   for (const OperatorAction& action : plan.operator_actions) {
     world.clock.ScheduleAt(action.time, [&] { ExecuteOperatorCommand(world, action.command); });
   }

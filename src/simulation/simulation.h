@@ -16,9 +16,19 @@ struct OperatorAction {
   pb::OperatorRecord command;
 };
 
+// A lack of CPU time: during `period`, the programs of `group` alternate between stopping and
+// running. Their kernels keep accepting connections and data.
+struct Starvation {
+  std::string group;  // "viewers", "controllers", "origins" or "relays".
+  ValueInterval<Duration> period;
+  Duration stop_time{};
+  Duration run_time{};
+};
+
 struct SimulationPlan {
   Scenario scenario;
   std::vector<OperatorAction> operator_actions;
+  std::vector<Starvation> starvations;
   ModelOptions model;
   // Faults overlap, so only the promises without a time bound must hold.
   bool has_overlapping_faults = false;

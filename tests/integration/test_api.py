@@ -37,7 +37,9 @@ def test_heartbeat_url_keeps_a_stream_that_never_connected_and_gives_no_media(cl
     for _ in range(3):
         assert send_request("POST", kept["heartbeat_url"]).status == 204
         time.sleep(4)
-    assert cluster.send_request("DELETE", f"/v1/streams/{abandoned['id']}").status == 404
+    states = [cluster.send_request("GET", f"/v1/streams/{stream['id']}").json()["state"]
+              for stream in (kept, abandoned)]
+    assert states == ["admitted", "parked"]
     assert cluster.send_request("DELETE", f"/v1/streams/{kept['id']}").status == 204
 
 

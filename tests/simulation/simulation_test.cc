@@ -36,6 +36,24 @@ TEST(SimulationTest, PausedViewersKeepTheirStreamsWhileTheyReachNoController) {
   EXPECT_THAT(RunSimulation(plan).value().violations, Not(Contains(HasSubstr("lost_admission"))));
 }
 
+TEST(SimulationTest, ViewersKeepTheirStreamsWhileTheirHostsLackCpuTime) {
+  SimulationPlan plan = DrawSimulationPlan(1, FaultProfile::kNone);
+  LoadModel& load = plan.scenario.load.value();
+  load.slow_fraction = 0;
+  load.mass_events = {{.time = 7s, .action = MassAction::kPause, .pause_duration = 3s}};
+  plan.starvations = {{.group = "viewers", .period = {8s, 20s}, .stop_time = 12s}};
+  plan.has_overlapping_faults = true;
+  plan.checks_targets = false;
+  EXPECT_THAT(RunSimulation(plan).value().violations, testing::IsEmpty());
+}
+
+TEST(SimulationTest, NoStreamIsLostWhileRolesLackCpuTime) {
+  for (uint64_t seed = 1; seed <= 10; ++seed) {
+    const SimulationPlan plan = DrawSimulationPlan(seed, FaultProfile::kStarvation);
+    EXPECT_THAT(RunSimulation(plan).value().violations, testing::IsEmpty()) << "seed " << seed;
+  }
+}
+
 TEST(SimulationTest, AFullSharedLinkDoesNotHideAnOriginWithoutCpuTime) {
   constexpr std::string_view kScenario = R"(
       seed = 4

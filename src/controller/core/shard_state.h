@@ -58,17 +58,19 @@ struct StreamEntry {
   uint32_t located_sequence = 0;             // Of the last kLocate that needed no change.
   uint32_t answered_sequence = 0;            // Of the last call of any kind that needed no change.
   uint32_t durable_sequence = 0;             // The highest answered_sequence that is in the log.
-  // The viewer has closed its last connection, or has never had one.
+  // The viewer has closed its last connection, or has never had one. Only for a stock player does
+  // that end the stream.
   bool has_viewer_left = false;
   bool has_inherited_silence = false;  // last_contact_time includes the former leader's.
   // No kLocate of this playback has been answered at or past it. Absent after a takeover.
   std::optional<Bytes> first_unlocated_offset;
   uint64_t connection_generation = 0;            // The min_token_generation of its last connection.
   Instant last_call_send_time = Instant::min();  // The latest of an executed call.
-  Instant last_contact_time;     // Of its last call, or of an event that may have hidden one.
-  Instant disconnection_time;    // An estimate, until its relay reports it.
-  Duration silence_log_delay{};  // From the later of those two.
-  Instant last_seen_on_relay;    // When its relay last reported it or accepted a plan.
+  Instant last_contact_time;  // Of its last call, or of an event that may have hidden one.
+  Instant last_call_time = Instant::min();  // When this leader last got a call or a heartbeat.
+  Instant disconnection_time;               // An estimate, until its relay reports it.
+  Duration silence_log_delay{};             // From the later of those two.
+  Instant last_seen_on_relay;               // When its relay last reported it or accepted a plan.
   Instant viewerless_report_time = Instant::min();  // Of the last REPORT_NO_VIEWER.
   Instant next_check = Instant::max();
   // Links the connected streams of one relay.

@@ -62,6 +62,7 @@ bool ViewerMonitor::RecordContact(StreamEntry& entry, Duration age) {
   const Instant time = context_.now - std::min(age, kVanishTimeout - kMinRemainingTimeout);
   const bool ends_logged_silence = RestartSilence(entry, time, kLogDelayAfterCall);
   entry.last_contact_time = std::max(entry.last_contact_time, time);
+  entry.last_call_time = context_.now;
   ScheduleCheck(entry, GetSilenceLogTime(entry));
   return ends_logged_silence;
 }
@@ -154,23 +155,31 @@ Instant ViewerMonitor::GetVanishTime(const StreamEntry& entry) const {
     return Instant::max();
   if (entry.is_cache_fill) return GetSilenceStart(entry);
   const Instant time = std::max(GetSilenceStart(entry), earliest_contact_time_) + kVanishTimeout;
-  if (entry.state != pb::STREAM_PARKED || entry.has_viewer_left) return time;
+  if (entry.state != pb::STREAM_PARKED) return time;
   const StreamSummary summary = context_.planner.SummarizeStream(entry.id);
-  // A stock player sends no heartbeats, and notices that the cluster has ended its connection only
-  // once it has read the bytes before that. If it is paused, that can take hours.
-  if (!summary.is_stock_player && entry.revision.cause != pb::CAUSE_VANISH) return time;
-  return std::max(time, context_.ledger_origin + summary.planned_at +
-                            (summary.is_stock_player ? context_.options.stock_player_retention
-                                                     : context_.options.set_top_retention));
+  const Instant park_time = context_.ledger_origin + summary.planned_at;
+  if (summary.is_stock_player) {
+    // A stock player sends no heartbeats, and notices that the cluster has ended its connection
+    // only once it has read the bytes before that. If it is paused, that can take hours.
+    if (entry.has_viewer_left) return time;
+    return std::max(time, park_time + context_.options.stock_player_retention);
+  }
+  if (ShouldParkAtVanishTime(entry)) return time;
+  return std::max(time, park_time + context_.options.set_top_retention);
 }
 
-// Whether a failure may have ended its connection. A set-top has had one if this leader has seen
-// that end, and may have had one if its relay has lost the stream before the takeover.
-bool ViewerMonitor::MayViewerReturn(const StreamEntry& entry) const {
-  if (entry.has_viewer_left || entry.is_cache_fill) return false;
-  return entry.disconnection_time != Instant() ||
-         (entry.relay && entry.last_seen_on_relay == Instant()) ||
-         context_.planner.SummarizeStream(entry.id).is_stock_player;
+// Silence does not show that a set-top has left, because its host or a server may lack CPU time.
+// Nor does a closed connection, which precedes each of its pauses, seeks and locates. So a set-top
+// keeps its stream for set_top_retention after each vanish timeout, and only its stop ends it
+// earlier. A stock player makes no stop call, and leaves by closing its connection.
+bool ViewerMonitor::ShouldParkAtVanishTime(const StreamEntry& entry) const {
+  if (entry.is_cache_fill) return false;
+  const StreamSummary summary = context_.planner.SummarizeStream(entry.id);
+  if (entry.state != pb::STREAM_PARKED) return !summary.is_stock_player || !entry.has_viewer_left;
+  const bool is_parked_for_this_silence =
+      entry.revision.cause == pb::CAUSE_VANISH &&
+      entry.last_call_time < context_.ledger_origin + summary.planned_at;
+  return !summary.is_stock_player && !is_parked_for_this_silence;
 }
 
 Instant ViewerMonitor::GetParkTime(const StreamEntry& entry) const {
@@ -230,7 +239,7 @@ std::vector<ExpiredStream> ViewerMonitor::CollectExpiredStreams() {
     if (MayHaveUnreportedConnection(*entry)) continue;
     if (vanish_time <= now) {
       expired.push_back({id, entry->is_cache_fill ? pb::CAUSE_CACHE_EVICTION : pb::CAUSE_VANISH,
-                         entry->state != pb::STREAM_PARKED && MayViewerReturn(*entry)});
+                         ShouldParkAtVanishTime(*entry)});
     } else if (GetParkTime(*entry) <= now) {
       expired.push_back({id, pb::CAUSE_PAUSE_TIMEOUT, /*is_parked=*/true});
     }

@@ -50,7 +50,7 @@ class ViewerMonitor {
   bool RestartSilence(StreamEntry& entry, Instant time, Duration log_delay);
   void LogSilence(StreamEntry& entry, std::optional<LedgerTime> start);
   bool MayHaveUnreportedConnection(const StreamEntry& entry) const;
-  bool MayViewerReturn(const StreamEntry& entry) const;
+  bool ShouldParkAtVanishTime(const StreamEntry& entry) const;
   Instant GetCheckTime(const StreamEntry& entry) const;
   Instant GetSilenceLogTime(const StreamEntry& entry) const;
   Instant GetVanishTime(const StreamEntry& entry) const;

@@ -20,6 +20,11 @@ size_t CountStreams(ScriptedShard& shard, size_t controller = 0) {
   return shard.controllers[controller].core->GetStatus(shard.now).stream_count;
 }
 
+size_t CountUnparkedStreams(ScriptedShard& shard, size_t controller = 0) {
+  const ShardStatus status = shard.controllers[controller].core->GetStatus(shard.now);
+  return status.stream_count - status.parked_count;
+}
+
 StreamReply PlayAndConnect(ScriptedShard& shard, StreamId id) {
   StreamReply reply = shard.ExecuteCall(MakePlayCall(id));
   pb::StreamReport& report = shard.GetNode(reply.relay).next_reports.emplace_back();
@@ -248,9 +253,8 @@ TEST(ControllerCoreTest, ReclaimsOnlyViewersThatAreNeitherConnectedNorCalling) {
     shard.RunFor(kViewerHeartbeatInterval);
     EXPECT_FALSE(shard.ExecuteCall({.kind = kHeartbeat, .stream_id = 2}).problem);
   }
-  EXPECT_EQ(CountStreams(shard), 2);
-  EXPECT_EQ(GetReason(shard.ExecuteCall({.kind = kGet, .stream_id = 3})),
-            ProblemReason::kUnknownStream);
+  EXPECT_EQ(CountUnparkedStreams(shard), 2);
+  EXPECT_EQ(shard.ExecuteCall({.kind = kGet, .stream_id = 3}).state, pb::STREAM_PARKED);
 }
 
 TEST(ControllerCoreTest, TakeoverContinuesTheVanishTimeoutUnlessTheViewerHasCalledAgain) {
@@ -269,10 +273,11 @@ TEST(ControllerCoreTest, TakeoverContinuesTheVanishTimeoutUnlessTheViewerHasCall
 
   shard.RunFor(2500ms);
   ASSERT_TRUE(shard.controllers[1].core->is_leader());
-  EXPECT_EQ(CountStreams(shard, 1), 2);
+  EXPECT_EQ(CountUnparkedStreams(shard, 1), 2);
   shard.RunFor(1s);
-  EXPECT_EQ(CountStreams(shard, 1), 1);
+  EXPECT_EQ(CountUnparkedStreams(shard, 1), 1);
   shard.RunFor(kVanishTimeout - 3500ms);
+  EXPECT_EQ(CountUnparkedStreams(shard, 1), 1);
   EXPECT_FALSE(shard.ExecuteCall({.kind = kHeartbeat, .stream_id = 2}, 1).problem);
 }
 

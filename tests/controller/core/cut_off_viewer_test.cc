@@ -54,7 +54,8 @@ TEST_F(CutOffViewerTest, ReleasesAViewerThatVanishesWhileItsRelayIsCutOffFromThe
   shard_.RunFor(8s);
   EXPECT_EQ(GetLoggedState(), pb::STREAM_ADMITTED);
   shard_.RunFor(2s);
-  EXPECT_EQ(GetLoggedState(), pb::STREAM_ENDED);
+  EXPECT_EQ(GetLoggedState(), pb::STREAM_PARKED);
+  EXPECT_FALSE(shard_.HasReservations());
 }
 
 TEST_F(CutOffViewerTest, KeepsAViewerWhoseCutOffRelayNoLongerReportsItAsGone) {
@@ -105,7 +106,7 @@ TEST_F(CutOffViewerTest, ADelayedReportDoesNotRestartTheTimeoutAtATakeover) {
   shard_.RunFor(2s);
   report_delay_ = 0s;
   shard_.RunFor(3s);
-  EXPECT_EQ(GetLoggedState(1), pb::STREAM_ENDED);
+  EXPECT_EQ(GetLoggedState(1), pb::STREAM_PARKED);
 }
 
 TEST_F(CutOffViewerTest, EndsTheParkedStreamOfASetTopAfterTwoMinutes) {

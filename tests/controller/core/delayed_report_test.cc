@@ -30,7 +30,7 @@ class DelayedReportTest : public testing::Test {
   }
 
   // Delivers the report with `ledger_time`, and returns the time from the disconnection until the
-  // release of the stream.
+  // release of the reservation.
   double MeasureSecondsToRelease(LedgerTime ledger_time) {
     pb::NodeMessage message;
     message.set_epoch(relay_.epoch);
@@ -39,7 +39,7 @@ class DelayedReportTest : public testing::Test {
     ControllerCore& core = *shard_.controllers[0].core;
     core.HandleNodeMessage(&relay_ - shard_.nodes.data() + 1, message, shard_.now);
     shard_.ResumeNode(relay_);
-    while (core.GetStatus(shard_.now).stream_count > 0 && shard_.now < disconnection_time_ + 30s) {
+    while (shard_.HasReservations() && shard_.now < disconnection_time_ + 30s) {
       shard_.RunFor(50ms);
     }
     return ToSeconds(shard_.now - disconnection_time_);

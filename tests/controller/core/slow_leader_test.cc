@@ -17,10 +17,11 @@ TEST(SlowLeaderTest, TimeInWhichTheLeaderDidNotRunIsNoSilenceOfAViewer) {
   shard.RunFor(kVanishTimeout + 4s);
   shard.controllers[0].is_paused = false;
   shard.RunFor(500ms);
-  EXPECT_EQ(GetReason(shard.ExecuteCall(heartbeat)), std::nullopt);
+  EXPECT_EQ(shard.ExecuteCall(heartbeat).state, pb::STREAM_ADMITTED);
+  EXPECT_TRUE(shard.HasReservations());
 
   shard.RunFor(kVanishTimeout + 1s);
-  EXPECT_EQ(GetReason(shard.ExecuteCall(heartbeat)), ProblemReason::kUnknownStream);
+  EXPECT_FALSE(shard.HasReservations());
 }
 
 }  // namespace

@@ -19,11 +19,10 @@ class VanishTimeoutTest : public testing::Test {
     while (!relay_.next_reports.empty()) shard_.RunFor(1ms);
   }
 
-  // Runs until the stream is released, for at most 30 s.
+  // Runs until the reservation is released, for at most 30 s.
   double MeasureSecondsToRelease() {
     const Instant start = shard_.now;
-    while (shard_.controllers[0].core->GetStatus(shard_.now).stream_count > 0 &&
-           shard_.now < start + 30s) {
+    while (shard_.HasReservations() && shard_.now < start + 30s) {
       shard_.RunFor(100ms);
     }
     return ToSeconds(shard_.now - start);

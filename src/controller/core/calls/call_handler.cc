@@ -375,6 +375,9 @@ void CallHandler::ExecuteRepeatedPlay(CallId id, const StreamCall& call, const S
       summary.client_buffer_size != call.buffer_size || entry.viewer != call.viewer) {
     calls_.FailCall(id, {ProblemReason::kIdempotencyMismatch,
                          "Idempotency-Key was already used for a request with other parameters"});
+  } else if (context_.state.IsDisposable(entry) && !summary.is_stock_player &&
+             call.sequence >= GetAnsweredSequence(entry)) {
+    ReadmitParkedStream(id, call, entry);
   } else if (call.sequence == 0) {
     calls_.ReplyWithStream(id);
   } else if (call.sequence > GetAnsweredSequence(entry) &&
@@ -382,6 +385,21 @@ void CallHandler::ExecuteRepeatedPlay(CallId id, const StreamCall& call, const S
     RefuseCall(id, MakeChangeRateProblem());
   } else {
     ReplyWithoutChange(id);  // A stop with a lower number may still arrive.
+  }
+}
+
+// The client has missed the reply to its play, and the reservation has been released since. The
+// reply must not confirm a stream without one.
+void CallHandler::ReadmitParkedStream(CallId id, const StreamCall& play, const StreamEntry& entry) {
+  if (play.forwarding_delay > kMaxPlayForwardingDelay) {
+    RefuseCall(id, MakeDelayedCallProblem(play));
+  } else if (!log_limiter_.CanLogChange(entry.quota_key, entry.id, context_.now)) {
+    RefuseCall(id, MakeChangeRateProblem());
+  } else if (IsQuotaFull(entry.quota_key)) {
+    RefuseCall(id, MakeQuotaProblem(context_.options.admission));
+  } else {
+    HandleOutcome(id, context_.planner.SeekStream(entry.id, play.position, context_.ledger_time()),
+                  {.live_splices = SpliceList()});
   }
 }
 
@@ -587,7 +605,9 @@ void CallHandler::HandleRefusal(CallId id, const Refusal& refusal) {
         context_.planner.SuspendStream(entry->id, *refusal.resource, context_.ledger_time()), {},
         [this, id](bool) { ExecuteCall(id); });
   }
-  if (entry && (entry->state == pb::STREAM_SUSPENDED || entry->state == pb::STREAM_PARKED) &&
+  const bool is_play = open->call.kind == StreamCallKind::kPlay;
+  if (entry && !is_play &&
+      (entry->state == pb::STREAM_SUSPENDED || entry->state == pb::STREAM_PARKED) &&
       problem.reason >= ProblemReason::kNoCapacity) {
     problem.reason = ProblemReason::kSuspended;
   }
@@ -600,7 +620,6 @@ void CallHandler::HandleRefusal(CallId id, const Refusal& refusal) {
     return RefuseCall(id, std::move(problem));
   }
   problem.retry_after = std::max<Duration>(problem.retry_after, 1s);
-  const bool is_play = open->call.kind == StreamCallKind::kPlay;
   if (is_play && refusal.reason == RefusalReason::kUnmeasured &&
       (!CanAwaitProbe(*open, context_.now) ||
        IsFullyProbed(refusal, context_.state.shared_links()))) {

@@ -43,6 +43,7 @@ class CallHandler {
   void ExecutePlay(CallId id, const StreamCall& call);
   void ExecuteRepeatedPlay(CallId id, const StreamCall& call, const StreamEntry& entry);
   void ExecuteClaim(CallId id, const StreamCall& call);
+  void ReadmitParkedStream(CallId id, const StreamCall& play, const StreamEntry& entry);
   void ExecuteGet(CallId id, const StreamCall& call, const StreamEntry& entry);
   void ExecuteStop(CallId id, const StreamCall& call);
   void ExecutePause(CallId id, const StreamCall& call, const StreamEntry& entry);
