@@ -31,6 +31,7 @@ def test_reports_what_the_viewers_of_a_requests_file_observed(run_bench, tmp_pat
     (tmp_path / "requests.csv").write_text(REQUESTS)
     report = run_bench({"requests": "requests.csv", **SCENARIO})
     assert report["plays"]["played_viewer_count"] == 3
+    assert {row["phase"]: row["count"] for row in report["play_phases"]}["sent_to_connected"] == 3
     assert any(row["thread"].startswith("relay/") for row in report["usage_by_thread"])
     assert report["admitted_count"] == 3
     assert report["refusals_by_reason"] == {"buffer_too_small": 1}

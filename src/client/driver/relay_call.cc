@@ -95,7 +95,7 @@ bool RelayCall::is_media_response() const {
 
 void RelayCall::CompleteResponse() {
   HttpHead& head = parser_->head();
-  RelayResponse response;
+  RelayResponse response{.request_time = request_time_};
   if (is_media_response()) {
     const Duration call_time(ParseNumber<int64_t>(head.headers.Get(kCallTimeHeader)).value_or(0));
     const Duration elapsed_time = ReadClock() - request_time_;

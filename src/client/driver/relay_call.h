@@ -18,6 +18,7 @@ struct RelayResponse {
   std::optional<MediaConnection> media;
   // The connection, if it can carry another request.
   std::optional<StreamSocket> idle_socket;
+  Instant request_time;  // When the connection was open and the request was sent.
 };
 
 // One request to a relay, and its response. It must be owned by a shared_ptr and used on the thread

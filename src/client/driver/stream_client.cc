@@ -142,6 +142,7 @@ void StreamClient::HandleRelayResponse(const CallAttempt& attempt, const UrlPart
                                                             *std::move(response->idle_socket)));
   }
   const bool has_media = response->media.has_value();
+  observer_.HandleRelayAnswer(response->request_time, has_media);
   reply_media_ = std::move(response->media);
   HandleResponse(attempt, std::move(response->message));
   if (reply_media_) {

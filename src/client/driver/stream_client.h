@@ -26,6 +26,8 @@ class StreamObserver {
   virtual void HandleDataDiscarded(Bytes /*size*/) {}
   // The client has received a new list of its region's relays.
   virtual void HandleRelayList(const RelayList& /*relays*/) {}
+  // A relay has answered a call that was sent at `request_time`. The events that it causes follow.
+  virtual void HandleRelayAnswer(Instant /*request_time*/, bool /*has_media*/) {}
   // The stream is released. No call follows.
   virtual void HandleFinished() = 0;
 };

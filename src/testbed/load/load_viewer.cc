@@ -20,8 +20,12 @@ LoadViewer::LoadViewer(const ViewerRequest& play, const SyntheticParameters& tit
 void LoadViewer::SendPlay(Duration scheduled_time) {
   play_.time = scheduled_time;
   recorder_ = ViewerRecorder(play_.viewer, play_.is_slow, population_.start_time);
+  awaits_decision_ = true;
   awaits_first_byte_ = true;
-  RecordPhase(ViewerEventKind::kRequested, retry_count_, FormatRegionName(play_.region_index));
+  answered_request_time_.reset();
+  has_media_answer_ = false;
+  RecordPhase(ViewerEventKind::kRequested, ReadClock(), retry_count_,
+              FormatRegionName(play_.region_index));
   const StreamClientOptions options{.request = MakePlayCall(play_, title_duration_),
                                     .relays = population_.relays_by_region.at(play_.region_index),
                                     .applies_backpressure = false};
@@ -33,8 +37,9 @@ void LoadViewer::SendPlay(Duration scheduled_time) {
   });
 }
 
-void LoadViewer::RecordPhase(ViewerEventKind kind, int64_t value, std::string_view detail) {
-  ViewerEvent event = recorder_.MakeEvent(kind, ReadClock(), value, detail);
+void LoadViewer::RecordPhase(ViewerEventKind kind, Instant time, int64_t value,
+                             std::string_view detail) {
+  ViewerEvent event = recorder_.MakeEvent(kind, time, value, detail);
   event.latency = event.time - play_.time;
   population_.history.AppendEvent(event);
 }
@@ -64,6 +69,11 @@ void LoadViewer::CountPlayedBytes() {
 
 void LoadViewer::HandleEvent(const ClientEvent& event) {
   CountPlayedBytes();
+  const bool is_decision = event.kind == ClientEventKind::kAdmitted ||
+                           event.kind == ClientEventKind::kQueued ||
+                           event.kind == ClientEventKind::kRefused;
+  if (is_decision && std::exchange(awaits_decision_, false) && answered_request_time_)
+    RecordPhase(ViewerEventKind::kCallConnected, *answered_request_time_);
   if (const auto entry = recorder_.TranslateEvent(event)) population_.history.AppendEvent(*entry);
   if (event.kind == ClientEventKind::kPlaybackStarted && slow_read_rate_) {
     task_lifetime_ = std::make_shared<bool>();
@@ -78,7 +88,13 @@ void LoadViewer::HandleEvent(const ClientEvent& event) {
 }
 
 void LoadViewer::HandleData(std::string_view /*data*/) {
-  if (std::exchange(awaits_first_byte_, false)) RecordPhase(ViewerEventKind::kFirstByte);
+  if (std::exchange(awaits_first_byte_, false))
+    RecordPhase(ViewerEventKind::kFirstByte, ReadClock(), has_media_answer_ ? 0 : 1);
+}
+
+void LoadViewer::HandleRelayAnswer(Instant request_time, bool has_media) {
+  answered_request_time_ = request_time;
+  has_media_answer_ = has_media;
 }
 
 void LoadViewer::HandleFinished() {

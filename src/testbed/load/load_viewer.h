@@ -29,10 +29,12 @@ class LoadViewer final : private StreamObserver {
 
  private:
   void SendPlay(Duration scheduled_time);
-  void RecordPhase(ViewerEventKind kind, int64_t value = 0, std::string_view detail = {});
+  void RecordPhase(ViewerEventKind kind, Instant time, int64_t value = 0,
+                   std::string_view detail = {});
   void HandleEvent(const ClientEvent& event) override;
   void HandlePlaybackBegin() override { counted_offset_ = 0_B; }
   void HandleData(std::string_view data) override;
+  void HandleRelayAnswer(Instant request_time, bool has_media) override;
   void HandleFinished() override;
   void CountPlayedBytes();
   void Vanish();
@@ -42,7 +44,10 @@ class LoadViewer final : private StreamObserver {
   ViewerRequest play_;  // With the time of the latest retry.
   int retry_count_ = 0;
   std::optional<Duration> retry_time_;  // From a refusal until the retry.
+  bool awaits_decision_ = false;
   bool awaits_first_byte_ = false;
+  std::optional<Instant> answered_request_time_;  // Of the latest answer of a relay.
+  bool has_media_answer_ = false;
   Duration title_duration_;
   std::optional<Rate> slow_read_rate_;
   Bytes counted_offset_;

@@ -23,7 +23,7 @@ void ApplyEvent(const ViewerEvent& event, PlayRecord& play) {
   play.was_queued |= event.kind == kQueued;
   play.was_admitted |= event.kind == kAdmitted;
   if (event.kind == kRefused) play.refusal = event.detail;
-  if (event.kind == kEnded) keep_first(play.leave_time);
+  if (event.kind == kEnded || event.kind == kPaused) keep_first(play.leave_time);
   if (event.kind == kCallConnected) keep_first(play.connection_time);
   if (event.kind == kRequested) {
     play.send_time = event.time;

@@ -22,7 +22,7 @@ struct PlayRecord {
   std::optional<Duration> first_byte_time;
   std::optional<Duration> first_frame_time;
   std::optional<Duration> playback_time;
-  std::optional<Duration> leave_time;  // When the viewer stopped or vanished.
+  std::optional<Duration> leave_time;  // When the viewer first paused, stopped or vanished.
 
   bool was_queued = false;
   bool was_admitted = false;
