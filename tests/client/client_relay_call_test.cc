@@ -172,6 +172,18 @@ TEST_F(ClientRelayCallTest, RefusesAPlayThatIsShedForAMinute) {
   EXPECT_TRUE(core.is_finished());
 }
 
+TEST_F(ClientRelayCallTest, RetriesAPlayWhoseLastPendingAttemptTimesOut) {
+  core.Start(now);
+  AdvanceClock(3500ms);
+  ASSERT_EQ(calls.size(), 3);
+  core.HandleCallFailure(calls[1].attempt, "connection reset", now);
+  core.HandleReply(calls[2].attempt, {.problem = Problem{ProblemReason::kStoreUnavailable}}, now);
+  AdvanceClock(500ms);
+  core.HandleCallFailure(calls[0].attempt, "timeout", now);
+  AdvanceClock(5s);
+  EXPECT_GT(calls.size(), 3);
+}
+
 TEST_F(ClientRelayCallTest, StopEndsAShedPlayAtOnce) {
   core.Start(now);
   RefuseLastCall(ProblemReason::kOverloaded);

@@ -106,6 +106,11 @@ void CallRetrier::FailAttempt(const CallAttempt& attempt, const Problem& problem
   is_next_attempt_hedge_ = false;
 }
 
+void CallRetrier::CancelRetry() {
+  next_attempt_time_ = Instant::max();
+  retry_server_.reset();
+}
+
 void CallRetrier::CompleteCall(const CallAttempt& attempt, Instant now) {
   // The first attempt was sent first, so this is an upper bound for any of them.
   if (long_poll_duration_ == 0s) timeouts_.AddCallSample(now - start_time_);

@@ -36,8 +36,8 @@ class CallRetrier {
   void CompleteCall(const CallAttempt& attempt, Instant now);
   // Completes the call and begins an equal one with a new number, which continues its backoff.
   void RepeatCall(const CallAttempt& attempt, const Problem& problem, Instant now);
-  // No further attempt of the call becomes due. Its pending attempts stay current.
-  void StopRetrying() { next_attempt_time_ = Instant::max(); }
+  // No attempt becomes due until a pending one fails.
+  void CancelRetry();
 
   std::optional<StreamCallKind> kind() const { return kind_; }
   Duration long_poll_duration() const { return long_poll_duration_; }

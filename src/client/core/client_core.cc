@@ -114,7 +114,7 @@ void ClientCore::Stop(Instant now) {
   // A request without a reply has no stream ID to release yet.
   if (phase_ != Phase::kRequesting && phase_ < Phase::kReleasing) FinishPlayback(kStopped, now);
   if (phase_ == Phase::kRequesting && retrier_.last_shed_time()) {
-    retrier_.StopRetrying();
+    retrier_.CancelRetry();
     if (retrier_.pending_attempt_count() == 0) AbandonCall(Problem(*retrier_.last_refusal()), now);
   }
 }
@@ -188,7 +188,7 @@ void ClientCore::HandleProblem(const CallAttempt& attempt, const Problem& proble
   if (!IsRetryable(kind, problem.reason)) return AbandonCall(problem, now);
   retrier_.FailAttempt(attempt, problem, now);
   if (!HasCallExpired(kind, now)) return SendDueAttempt(now);
-  retrier_.StopRetrying();
+  retrier_.CancelRetry();
   // Another attempt of a play may still be admitted, and must not be abandoned.
   if (kind == StreamCallKind::kPlay && retrier_.pending_attempt_count() > 0) return;
   AbandonCall(retrier_.last_refusal().value_or(problem), now);
