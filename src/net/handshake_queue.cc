@@ -1,18 +1,16 @@
 #include "net/handshake_queue.h"
 
-#include <netinet/in.h>
-#include <netinet/tcp.h>
 #include <sys/socket.h>
 
 #include <bit>
 
+#include "net/client_hello.h"
 #include "net/connection_table.h"
 #include "net/session_tickets.h"
 
 namespace wavelength {
 namespace {
 
-constexpr Duration kHandshakeTimeout = 5s;
 constexpr Duration kOverloadedHandshakeDelay = 1s;
 // If handshakes have waited without a break for longer, it is a lasting overload and not a burst.
 constexpr Duration kMaxHandshakeBurstTime = 2s;
@@ -21,63 +19,71 @@ constexpr uint64_t kManyPeerConnectionCount = 64;
 // With more, one preferred peer could occupy every thread, and starve all others.
 constexpr uint64_t kMaxPreferredPeerConnectionCount = 8;
 constexpr int kPreferredPriority = 1;
-// A preferred handshake waits this long for an ordinary one that is postponed.
-constexpr Duration kBacklogPollInterval = 5ms;
+// About 2 ms of handshakes: enough to keep a thread busy while a permit goes back and forth, and
+// the most that they delay its other work.
+constexpr size_t kPermitsPerThread = 4;
+// One TLS record. A longer ClientHello gets no preference.
+constexpr size_t kMaxPeekSize = 16 * 1024 + 5;
 
-uint32_t GetAcceptQueueLength(int listener) {
-  tcp_info info{};
-  socklen_t size = sizeof(info);
-  getsockopt(listener, IPPROTO_TCP, TCP_INFO, &info, &size);
-  return info.tcpi_unacked;  // Its meaning for a listening socket.
+void SetMinReadSize(int descriptor, size_t size) {
+  const int value = static_cast<int>(size);
+  setsockopt(descriptor, SOL_SOCKET, SO_RCVLOWAT, &value, sizeof value);
 }
 
 }  // namespace
 
-Task<Status> HandshakeQueue::AcceptHandshake(AsyncSocket& socket, std::string_view peer_ip,
-                                             ConnectionSlot& slot) {
-  const Instant deadline = ReadClock() + kHandshakeTimeout;
-  // OpenSSL allocates its buffers at the first step, which a silent peer therefore does not get.
-  WL_CO_RETURN_IF_ERROR(co_await socket.WaitUntilReady(IoStatus::kWantRead, deadline));
-  PrepareServerSession(socket.stream().tls_session(), options_.get_ticket_signer());
-  WL_CO_RETURN_IF_ERROR(co_await socket.CompleteHandshake(deadline));  // Up to the suspension.
+HandshakeQueue::HandshakeQueue(const ListenOptions& options, size_t thread_count)
+    : options_(options),
+      thread_count_(thread_count),
+      permits_(thread_count * kPermitsPerThread),
+      peek_buffer_(kMaxPeekSize, '\0') {}
+
+Task<std::optional<size_t>> HandshakeQueue::AcquirePermit(AsyncSocket& socket,
+                                                          std::string_view peer_ip,
+                                                          ConnectionSlot& slot, Instant deadline) {
+  const Result<std::string> ticket = co_await PeekClientHello(socket, deadline);
+  if (!ticket) co_return std::nullopt;
 
   const Instant arrival_time = ReadClock();
-  const int priority = ChoosePriority(socket.stream(), peer_ip, slot);
+  const int priority = ChoosePriority(*ticket, peer_ip, slot);
   const bool is_preferred = priority == kPreferredPriority;
   // The excess is not closed at once: its clients' new connections would displace handshakes.
-  const bool is_sheddable = !is_preferred && mutex_.GetLockedTime() > kMaxHandshakeBurstTime;
+  const bool is_sheddable = !is_preferred && permits_.GetExhaustedTime() > kMaxHandshakeBurstTime;
   const Duration timeout = is_sheddable ? kOverloadedHandshakeDelay : deadline - arrival_time;
   if (is_preferred) slot.BeginPreferredWait();
-  const bool is_locked = co_await WaitForTurn(priority, arrival_time + timeout);
+  std::optional<size_t> permit = co_await permits_.TryAcquireFor(timeout, priority);
   if (is_preferred) slot.EndPreferredWait();
   if (ReadClock() - arrival_time >= kOverloadedHandshakeDelay) options_.overload_listener();
-  if (!is_locked) co_return MakeError(ErrorCode::kTimeout, "too many TLS handshakes are waiting");
-  const IoStatus status =
-      socket.stream().HasPeerClosed() ? IoStatus::kClosed : socket.stream().ContinueHandshake();
-  co_await SleepFor(0s);
-  mutex_.Unlock();
-  if (IsConnectionLost(status)) co_return MakePeerClosedError();
-  co_return co_await socket.CompleteHandshake(deadline);
+  if (permit && socket.stream().HasPeerClosed())
+    ReleasePermit(*std::exchange(permit, std::nullopt));
+  co_return permit;
 }
 
-Task<bool> HandshakeQueue::WaitForTurn(int priority, Instant deadline) {
-  do {
-    const bool is_locked = co_await mutex_.TryLockFor(deadline - ReadClock(), priority);
-    if (!is_locked || priority == kPreferredPriority) co_return is_locked;
-    if (ReadClock() - ordinary_handshake_time_ >= kBackloggedHandshakeInterval ||
-        GetAcceptQueueLength(listener_) < kAcceptBacklogSize || !options_.get_ticket_signer()) {
-      ordinary_handshake_time_ = ReadClock();
-      co_return true;
+Task<Result<std::string>> HandshakeQueue::PeekClientHello(AsyncSocket& socket, Instant deadline) {
+  const int descriptor = socket.stream().descriptor();
+  for (size_t min_size = 1;;) {
+    const ssize_t size = recv(descriptor, peek_buffer_.data(), peek_buffer_.size(), MSG_PEEK);
+    if (size == 0 || (size < 0 && errno != EAGAIN)) co_return MakePeerClosedError();
+    if (size > 0) {
+      ClientHelloSummary hello =
+          SummarizeClientHello({peek_buffer_.data(), static_cast<size_t>(size)});
+      // A FIN or a full receive buffer can end the wait without the required bytes.
+      if (std::cmp_less_equal(hello.required_size, size) || std::cmp_less(size, min_size) ||
+          hello.required_size > kMaxPeekSize) {
+        if (min_size > 1) SetMinReadSize(descriptor, 1);
+        co_return std::move(hello.ticket);
+      }
+      SetMinReadSize(descriptor, min_size = hello.required_size);
     }
-    co_await SleepFor(kBacklogPollInterval);
-    mutex_.Unlock();
-  } while (ReadClock() < deadline);
-  co_return false;
+    WL_CO_RETURN_IF_ERROR(co_await socket.WaitUntilReady(IoStatus::kWantRead, deadline));
+  }
 }
 
-int HandshakeQueue::ChoosePriority(const StreamSocket& socket, std::string_view peer_ip,
+int HandshakeQueue::ChoosePriority(std::string_view ticket, std::string_view peer_ip,
                                    ConnectionSlot& slot) const {
-  const std::optional<TicketHolder> holder = FindTicketHolder(socket.tls_session());
+  const std::optional<Signer> signer = ticket.empty() ? std::nullopt : options_.get_ticket_signer();
+  const std::optional<TicketHolder> holder =
+      signer ? FindTicketHolder(*signer, ticket) : std::nullopt;
   if (holder == kClusterTicketHolder) return kPreferredPriority;
   // Other clients behind the holder's NAT do not count as its connections.
   if (holder) slot.SetPeerKey(*holder);

@@ -1,38 +1,37 @@
 #pragma once
 
 #include "net/async_socket.h"
-#include "net/lifo_mutex.h"
+#include "net/lifo_semaphore.h"
 #include "net/tcp.h"
 
 namespace wavelength {
 
-// Orders the TLS handshakes of one thread of a TcpServer. The reply to a ClientHello is expensive,
-// so the thread computes one in each iteration of its loop. Otherwise a burst of them delays every
-// request past its client's timeout, and the clients' retries sustain the burst.
+// Orders the TLS handshakes of a TcpServer, on its accepting thread. A connection waits here
+// without a TLS session, and reaches a serving thread only when that is about to answer its
+// ClientHello. So the serving threads' queues stay short however many connections arrive, and they
+// spend no time on those that are shed; see journal/handshake-priority.md.
 class HandshakeQueue {
  public:
-  // The kernel's accept queue has no priorities, so the thread that drains it must get the CPU.
-  // While that queue is this long, a thread starts one ordinary handshake in each interval,
-  // unless the server issues no tickets and so has no callers to prefer.
-  static constexpr uint32_t kAcceptBacklogSize = 64;
-  static constexpr Duration kBackloggedHandshakeInterval = 50ms;
+  // `options` must outlive the queue.
+  HandshakeQueue(const ListenOptions& options, size_t thread_count);
 
-  // `options` and the socket `listener` must outlive the queue.
-  HandshakeQueue(const ListenOptions& options, int listener)
-      : options_(options), listener_(listener) {}
-
-  Task<Status> AcceptHandshake(AsyncSocket& socket, std::string_view peer_ip, ConnectionSlot& slot);
+  // Waits for the ClientHello, and then for its turn. Absent if the connection is to be closed.
+  Task<std::optional<size_t>> AcquirePermit(AsyncSocket& socket, std::string_view peer_ip,
+                                            ConnectionSlot& slot, Instant deadline);
+  // The serving thread that is to answer.
+  size_t GetThreadIndex(size_t permit) const { return permit % thread_count_; }
+  // Call it once that thread has answered the ClientHello.
+  void ReleasePermit(size_t permit) { permits_.Release(permit); }
 
  private:
-  int ChoosePriority(const StreamSocket& socket, std::string_view peer_ip,
-                     ConnectionSlot& slot) const;
-  // Locks mutex_ once the handshake may run. Returns false at `deadline`.
-  Task<bool> WaitForTurn(int priority, Instant deadline);
+  // Returns the ticket that the ClientHello offers, and leaves its bytes in the socket.
+  Task<Result<std::string>> PeekClientHello(AsyncSocket& socket, Instant deadline);
+  int ChoosePriority(std::string_view ticket, std::string_view peer_ip, ConnectionSlot& slot) const;
 
   const ListenOptions& options_;
-  const int listener_;
-  LifoMutex mutex_;
-  Instant ordinary_handshake_time_{};
+  const size_t thread_count_;
+  LifoSemaphore permits_;
+  std::string peek_buffer_;
 };
 
 }  // namespace wavelength

@@ -23,9 +23,7 @@ static_assert(sizeof(TicketName) == 16);
 
 struct ServerState {
   std::optional<Signer> signer;
-  std::optional<TicketHolder> offered_holder;
   std::optional<TicketHolder> issued_holder;
-  bool has_read_client_hello = false;
 };
 using ClientState = std::shared_ptr<SessionTicketCache>;
 
@@ -61,19 +59,6 @@ std::optional<TicketHolder> VerifyTicketName(const Signer& signer, const unsigne
     if (name.signature == SignHolder(signer, name.holder, time)) return name.holder.value();
   }
   return std::nullopt;
-}
-
-int HandleClientHello(SSL* session, int* /*alert*/, void* /*argument*/) {
-  auto* state = FindState<ServerState>(session);
-  if (!state || std::exchange(state->has_read_client_hello, true)) return SSL_CLIENT_HELLO_SUCCESS;
-  constexpr size_t kFirstIdentityOffset = 4;  // RFC 8446, section 4.2.11.
-  const unsigned char* extension = nullptr;
-  size_t size = 0;
-  if (state->signer && SSL_client_hello_get0_ext(session, TLSEXT_TYPE_psk, &extension, &size) &&
-      size >= kFirstIdentityOffset + sizeof(TicketName)) {
-    state->offered_holder = VerifyTicketName(*state->signer, extension + kFirstIdentityOffset);
-  }
-  return SSL_CLIENT_HELLO_RETRY;
 }
 
 const Signer* FindTicketSigner(const SSL* session, const ServerState* state) {
@@ -128,7 +113,6 @@ std::shared_ptr<SSL_SESSION> CopyTicket(const SSL_SESSION* ticket) {
 void ConfigureSessionTickets(SSL_CTX* context) {
   SSL_CTX_set_num_tickets(context, 0);
   SSL_CTX_set_timeout(context, kTicketLifetime.count());
-  SSL_CTX_set_client_hello_cb(context, HandleClientHello, nullptr);
   SSL_CTX_set_tlsext_ticket_key_evp_cb(context, SetTicketKeys);
   SSL_CTX_set_session_cache_mode(context, SSL_SESS_CACHE_CLIENT | SSL_SESS_CACHE_NO_INTERNAL);
   SSL_CTX_sess_set_new_cb(context, HandleNewTicket);
@@ -138,8 +122,9 @@ void PrepareServerSession(SSL* session, std::optional<Signer> signer) {
   SetState(session, ServerState{.signer = std::move(signer)});
 }
 
-std::optional<TicketHolder> FindTicketHolder(const SSL* session) {
-  return FindState<ServerState>(session)->offered_holder;
+std::optional<TicketHolder> FindTicketHolder(const Signer& signer, std::string_view ticket) {
+  if (ticket.size() < sizeof(TicketName)) return std::nullopt;
+  return VerifyTicketName(signer, reinterpret_cast<const unsigned char*>(ticket.data()));
 }
 
 void IssueSessionTicket(SSL* session, TicketHolder holder) {

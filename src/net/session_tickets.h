@@ -22,12 +22,11 @@ inline constexpr TicketHolder kClusterTicketHolder = 0;
 // The other functions need a session of a context for which this was called.
 void ConfigureSessionTickets(ssl_ctx_st* context);
 
-// Makes a server's session suspend its handshake once, with SSL_ERROR_WANT_CLIENT_HELLO_CB. Servers
-// with the same `signer` accept each other's tickets; without one, the session has no tickets.
+// Servers with the same `signer` accept each other's tickets; without one, the session has none.
 void PrepareServerSession(ssl_st* session, std::optional<Signer> signer);
-// From that suspension on, returns the holder of the ticket that the client has offered. The client
-// has not yet proved that it owns the ticket, so the result must grant no access.
-std::optional<TicketHolder> FindTicketHolder(const ssl_st* session);
+// The holder of the `ticket` that a ClientHello offers. The client has not yet proved that it owns
+// the ticket, so the result must grant no access.
+std::optional<TicketHolder> FindTicketHolder(const Signer& signer, std::string_view ticket);
 // Sends a ticket with the next write, unless the client has one. `holder` is not encrypted.
 void IssueSessionTicket(ssl_st* session, TicketHolder holder);
 

@@ -1,5 +1,4 @@
 // The part of tcp.h that accepts connections.
-#include <fcntl.h>
 #include <spdlog/spdlog.h>
 
 #include <atomic>
@@ -10,6 +9,7 @@
 #include "net/connection_table.h"
 #include "net/event_loop.h"
 #include "net/handshake_queue.h"
+#include "net/session_tickets.h"
 #include "net/tcp.h"
 #include "net/tcp_socket.h"
 
@@ -17,6 +17,7 @@ namespace wavelength {
 namespace {
 
 constexpr Duration kResolveTimeout = 1min;
+constexpr Duration kHandshakeTimeout = 5s;
 constexpr Duration kAcceptRetryDelay = 100ms;
 // For other threads to close evicted connections.
 constexpr Duration kEvictionDelay = 1ms;
@@ -37,10 +38,12 @@ std::string FormatIpAddress(const boost::asio::ip::address& address) {
 }
 
 struct AcceptedConnection {
-  FileDescriptor descriptor;
-  TcpEndpoint peer;
+  StreamSocket socket;
+  std::string peer_ip;
   std::unique_ptr<ConnectionSlot> slot;
-  std::unique_ptr<EvictableScope> evictable;  // Until the end of its TLS handshake.
+  // Until the end of its TLS handshake. It must end before the socket closes.
+  std::unique_ptr<EvictableScope> evictable;
+  Instant handshake_deadline;
 };
 
 class ThreadedTcpServer final : public TcpServer {
@@ -51,13 +54,10 @@ class ThreadedTcpServer final : public TcpServer {
         options_(options),
         handler_(std::move(handler)),
         refusal_(options.tls ? "" : std::move(refusal)),
-        listener_(fcntl(listener.get(), F_DUPFD_CLOEXEC, 0)),
+        thread_count_(std::max(1, options.thread_count)),
         connections_(options.max_connection_count) {
-    for (int index = 0; index < std::max(1, options.thread_count); ++index) {
-      handshake_queues_.emplace_back(options_, listener_.get());
-      loops_.emplace_back("server");
-    }
-    SpawnTask(loops_.front().executor(), AcceptConnections(std::move(listener)));
+    for (size_t index = 0; index < thread_count_; ++index) loops_.emplace_back("server");
+    SpawnTask(loops_.emplace_back("accept").executor(), AcceptConnections(std::move(listener)));
     watchdog_ = StartPeriodicThread([this](const std::stop_token&) { return CheckLoopDelay(); });
   }
 
@@ -82,9 +82,9 @@ class ThreadedTcpServer final : public TcpServer {
   }
 
   Task<> AcceptConnections(FileDescriptor descriptor) {
-    AsyncSocket listener(loops_.front().executor(), StreamSocket(std::move(descriptor)));
+    AsyncSocket listener(loops_.back().executor(), StreamSocket(std::move(descriptor)));
     for (int64_t count = 1;; ++count) {
-      // This thread also serves connections, and closes those that are evicted.
+      // This thread also queues the handshakes, and closes those that are evicted.
       if (count % kMaxConsecutiveAcceptCount == 0) co_await SleepFor(0s);
       TcpEndpoint peer;
       auto peer_size = static_cast<socklen_t>(peer.capacity());
@@ -115,45 +115,67 @@ class ThreadedTcpServer final : public TcpServer {
     StreamSocket(std::move(connection)).Write(refusal_);
   }
 
-  void DispatchConnection(FileDescriptor connection, const TcpEndpoint& peer) {
-    next_loop_index_ = (next_loop_index_ + 1) % loops_.size();
-    AcceptedConnection accepted{
-        .descriptor = std::move(connection),
-        .peer = peer,
-        .slot = std::make_unique<ConnectionSlot>(connections_, peer.address())};
-    accepted.evictable =
-        std::make_unique<EvictableScope>(*accepted.slot, accepted.descriptor.get());
-    SpawnTask(loops_[next_loop_index_].executor(),
-              ServeConnection(std::move(accepted), handshake_queues_[next_loop_index_]));
+  void DispatchConnection(FileDescriptor descriptor, const TcpEndpoint& peer) {
+    AcceptedConnection connection{
+        .socket = StreamSocket(std::move(descriptor)),
+        .peer_ip = FormatIpAddress(peer.address()),
+        .slot = std::make_unique<ConnectionSlot>(connections_, peer.address()),
+        .handshake_deadline = ReadClock() + kHandshakeTimeout};
+    connection.evictable =
+        std::make_unique<EvictableScope>(*connection.slot, connection.socket.descriptor());
+    if (options_.tls)
+      return SpawnTask(loops_.back().executor(), QueueHandshake(std::move(connection)));
+    next_loop_index_ = (next_loop_index_ + 1) % thread_count_;
+    SpawnTask(loops_[next_loop_index_].executor(), ServeConnection(std::move(connection)));
   }
 
-  Task<> ServeConnection(AcceptedConnection connection, HandshakeQueue& handshakes) {
-    const Executor executor = co_await kCurrentExecutor;
-    AsyncSocket socket(executor,
-                       StreamSocket(std::move(connection.descriptor),
-                                    options_.tls ? options_.tls->CreateServerSession() : nullptr));
-    auto evictable = std::move(connection.evictable);  // It must end before `socket` closes.
-    std::string peer_ip = FormatIpAddress(connection.peer.address());
-    if (options_.tls) {
-      const Status handshake =
-          co_await handshakes.AcceptHandshake(socket, peer_ip, *connection.slot);
+  Task<> QueueHandshake(AcceptedConnection connection) {
+    AsyncSocket socket(loops_.back().executor(), std::move(connection.socket));
+    auto evictable = std::move(connection.evictable);
+    const std::optional<size_t> permit = co_await handshakes_.AcquirePermit(
+        socket, connection.peer_ip, *connection.slot, connection.handshake_deadline);
+    if (!permit) co_return;
+    connection.socket = socket.Release();
+    connection.evictable = std::move(evictable);
+    SpawnTask(loops_[handshakes_.GetThreadIndex(*permit)].executor(),
+              ServeTlsConnection(std::move(connection), *permit));
+  }
+
+  Task<> ServeTlsConnection(AcceptedConnection connection, size_t permit) {
+    TlsSession session = options_.tls->CreateServerSession();
+    PrepareServerSession(session.get(), options_.get_ticket_signer());
+    connection.socket.StartTls(std::move(session));
+    const IoStatus status = connection.socket.ContinueHandshake();
+    PostFunction(loops_.back().executor(), [this, permit] { handshakes_.ReleasePermit(permit); });
+    if (IsConnectionLost(status)) co_return;
+    {
+      const Executor executor = co_await kCurrentExecutor;
+      AsyncSocket socket(executor, std::move(connection.socket));
+      const auto evictable = std::move(connection.evictable);
+      const Status handshake = co_await socket.CompleteHandshake(connection.handshake_deadline);
       if (!handshake) co_return;
+      connection.socket = socket.Release();
     }
-    evictable.reset();
-    co_await handler_(socket.Release(), std::move(peer_ip), *connection.slot);
+    co_await ServeConnection(std::move(connection));
+  }
+
+  Task<> ServeConnection(AcceptedConnection connection) {
+    connection.evictable.reset();
+    co_await handler_(std::move(connection.socket), std::move(connection.peer_ip),
+                      *connection.slot);
   }
 
   const std::string address_;
   const ListenOptions options_;
   const SlotHandler handler_;
   const std::string refusal_;
-  const FileDescriptor listener_;  // A duplicate that outlives all loops.
+  const size_t thread_count_;  // That serve connections.
   ConnectionTable connections_;
   size_t next_loop_index_ = 0;
   Instant check_time_;
   std::atomic<size_t> pending_check_count_ = 0;
-  std::deque<HandshakeQueue> handshake_queues_;  // One for each loop.
-  std::deque<EventLoop> loops_;
+  HandshakeQueue handshakes_{options_, thread_count_};
+  std::deque<EventLoop> loops_;  // The last one only accepts.
   std::jthread watchdog_;
 };
 

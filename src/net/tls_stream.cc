@@ -15,7 +15,6 @@ TlsStream* FindStream(const SSL* session) {
 IoStatus ConvertTlsResult(SSL* session, int result) {
   switch (SSL_get_error(session, result)) {
     case SSL_ERROR_NONE:
-    case SSL_ERROR_WANT_CLIENT_HELLO_CB:
       return IoStatus::kOk;
     case SSL_ERROR_WANT_READ:
       return IoStatus::kWantRead;

@@ -4,6 +4,7 @@
 #include <poll.h>
 
 #include "base/random.h"
+#include "net/client_hello.h"
 #include "net/session_tickets.h"
 #include "tests/net/tls_endpoints.h"
 
@@ -101,7 +102,9 @@ class TlsTransferTest : public testing::TestWithParam<std::tuple<bool, bool>> {
 
   void ConnectSockets() {
     EXPECT_EQ(client.ContinueHandshake(), IoStatus::kWantRead);
-    EXPECT_EQ(server.ContinueHandshake(), IoStatus::kOk);  // The suspension.
+    std::string hello(4096, '\0');
+    hello.resize(recv(server.descriptor(), hello.data(), hello.size(), MSG_PEEK));
+    offered_ticket = SummarizeClientHello(hello).ticket;
     CompleteHandshakes(client, server);
     EXPECT_EQ(IsTakenOver(client), std::get<0>(GetParam()) && AesGcm::IsSupported());
     EXPECT_EQ(IsTakenOver(server), std::get<1>(GetParam()) && AesGcm::IsSupported());
@@ -117,6 +120,7 @@ class TlsTransferTest : public testing::TestWithParam<std::tuple<bool, bool>> {
   const std::shared_ptr<const TlsContext> client_context =
       TlsContext::CopyWithTicketCache(GetTestContext());
   const Signer signer{GenerateSecret()};
+  std::string offered_ticket;
   StreamSocket client;
   StreamSocket server;
 };
@@ -149,7 +153,7 @@ TEST_P(TlsTransferTest, ResumesWithTicketIssuedAfterKeyUpdates) {
   IssueSessionTicket(server.tls_session(), 7);
   ExchangeRandomData(client, server, 2);
   ExpectResumption();
-  EXPECT_EQ(FindTicketHolder(server.tls_session()), 7);
+  EXPECT_EQ(FindTicketHolder(signer, offered_ticket), 7);
 }
 
 TEST_P(TlsTransferTest, ReportsInputThatPollCannotSee) {

@@ -1,0 +1,18 @@
+#pragma once
+
+#include <string>
+#include <string_view>
+
+namespace wavelength {
+
+// What a server can learn from the first bytes of a TLS connection without a TLS session, whose
+// creation costs a third of a handshake. OpenSSL validates the same bytes later.
+struct ClientHelloSummary {
+  // Greater than the size of the input while more bytes can complete the ClientHello.
+  size_t required_size = 0;
+  std::string ticket;  // The first pre-shared key's identity. Empty if there is none.
+};
+
+ClientHelloSummary SummarizeClientHello(std::string_view input);
+
+}  // namespace wavelength

@@ -1,0 +1,67 @@
+#include "net/client_hello.h"
+
+#include <gtest/gtest.h>
+
+#include <random>
+
+namespace wavelength {
+namespace {
+
+std::string EncodeVector(size_t length_size, const std::string& body) {
+  std::string text;
+  while (length_size-- > 0) text += static_cast<char>(body.size() >> (8 * length_size));
+  return text + body;
+}
+
+std::string MakeMessage(const std::string& ticket) {
+  std::string extensions = std::string("\0\x33", 2) + EncodeVector(2, std::string(1200, 'k'));
+  if (!ticket.empty()) {
+    extensions += std::string("\0\x29", 2) +
+                  EncodeVector(2, EncodeVector(2, EncodeVector(2, ticket) + "age.") + "binders");
+  }
+  return "\1" + EncodeVector(3, std::string(34, 'r') + EncodeVector(1, "session") +
+                                    EncodeVector(2, "suites") + EncodeVector(1, "c") +
+                                    EncodeVector(2, extensions));
+}
+
+std::string SplitIntoRecords(const std::string& message, size_t body_size) {
+  std::string records;
+  for (size_t offset = 0; offset < message.size(); offset += body_size) {
+    records += "\x16\3\1" + EncodeVector(2, message.substr(offset, body_size));
+  }
+  return records;
+}
+
+TEST(ClientHelloTest, WaitsForTheWholeMessageAndFindsItsTicket) {
+  for (const std::string ticket : {"", "a ticket"}) {
+    for (const size_t body_size : {3, 500, 16'384}) {
+      const std::string input = SplitIntoRecords(MakeMessage(ticket), body_size);
+      for (size_t size = 0; size < input.size(); ++size) {
+        const size_t required_size = SummarizeClientHello(input.substr(0, size)).required_size;
+        ASSERT_GT(required_size, size);
+        ASSERT_LE(required_size, input.size());
+      }
+      const ClientHelloSummary summary = SummarizeClientHello(input + "\x14 early data");
+      EXPECT_EQ(summary.required_size, input.size());
+      EXPECT_EQ(summary.ticket, ticket);
+    }
+  }
+}
+
+TEST(ClientHelloTest, DoesNotWaitForAnotherProtocol) {
+  EXPECT_EQ(SummarizeClientHello("GET / HTTP/1.1\r\n").required_size, 0);
+}
+
+TEST(ClientHelloTest, StaysWithinADamagedMessage) {
+  const std::string original = SplitIntoRecords(MakeMessage("a ticket"), 500);
+  std::mt19937 random(1);
+  for (int count = 0; count < 5000; ++count) {
+    std::string input = original;
+    input[random() % 70] = static_cast<char>(random());
+    input[input.size() - 1 - random() % 30] = static_cast<char>(random());
+    EXPECT_LT(SummarizeClientHello(input).ticket.size(), input.size());
+  }
+}
+
+}  // namespace
+}  // namespace wavelength
