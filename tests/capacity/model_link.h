@@ -13,7 +13,7 @@
 namespace wavelength {
 
 inline const Rate kFullRate = ConvertWireRateToGoodput(10_Gbps);
-inline constexpr Duration kMaxQueueDelay = 50ms;
+constexpr Duration kMaxQueueDelay = 50ms;
 inline constexpr Duration kMaxObservationDelay = 130ms;
 
 // An estimator on a fluid link that media and padding share in proportion to their backlogs.
