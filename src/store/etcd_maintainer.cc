@@ -3,6 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include <algorithm>
+#include <random>
 
 #include "base/unit_text.h"
 #include "store/etcd_json.h"
@@ -40,12 +41,7 @@ Result<EtcdStatus> EtcdMaintainer::ReadStatus() const {
 
 Status EtcdMaintainer::RunMaintenance(const EtcdStatus& status, Instant now) {
   if (status.database_size > quota_.ScaleBy(kShrinkQuotaFraction)) {
-    if (now >= next_shrink_time_) {
-      const Status shrink_status = ShrinkDatabase(status);
-      // If live data fills the database, the member is blocked for at most a tenth of the time.
-      next_shrink_time_ = now + std::max(kMinShrinkInterval, (ReadClock() - now) * 10);
-      return shrink_status;
-    }
+    if (now >= next_shrink_time_) return ShrinkDatabaseInTurn(status, now);
   } else if (status.has_space_alarm) {
     WL_RETURN_IF_ERROR(ClearSpaceAlarms());
   }
@@ -85,6 +81,24 @@ Status EtcdMaintainer::CompactToRevision(EtcdRevision revision) const {
   // etcd refuses a revision that is already compacted.
   if (reply || reply.error().code == ErrorCode::kInvalidArgument) return {};
   return reply.error();
+}
+
+// At most one member is blocked, so that the others are a quorum: each announces its intent before
+// it asks the others. A lock in etcd cannot serve, because an exceeded quota refuses all writes.
+Status EtcdMaintainer::ShrinkDatabaseInTurn(const EtcdStatus& status, Instant now) {
+  is_defragmenting_ = true;
+  const bool must_wait = is_other_defragmenting_ && is_other_defragmenting_();
+  const Instant start_time = ReadClock();
+  Status result = must_wait ? Status() : ShrinkDatabase(status);
+  is_defragmenting_ = false;
+  if (must_wait) {
+    // Members that have announced at once both wait, and a random delay separates them.
+    next_shrink_time_ = now + Duration(std::random_device()()) % kMinShrinkInterval;
+  } else {
+    // If live data fills the database, the member is blocked for at most a tenth of the time.
+    next_shrink_time_ = now + std::max(kMinShrinkInterval, (ReadClock() - start_time) * 10);
+  }
+  return result;
 }
 
 Status EtcdMaintainer::ShrinkDatabase(const EtcdStatus& status) const {

@@ -33,7 +33,8 @@ void AppendTlsArguments(const TlsConfig& tls, const StoreConfig& store,
 std::vector<std::string> BuildArguments(const ClusterConfig& config, const StoreConfig& store,
                                         const EtcdBootstrap& bootstrap) {
   StoreConfig listener = store;
-  listener.host = store.bind_address;
+  // etcd takes 0.0.0.0 for all addresses of both families, and fails on :: if the host lacks IPv6.
+  listener.host = store.bind_address == "::" ? "0.0.0.0" : store.bind_address;
   std::vector<std::string> members;
   members.reserve(bootstrap.members.size());
   for (const EtcdMember& member : bootstrap.members) {
@@ -72,10 +73,11 @@ std::filesystem::path GetEtcdDirectory(const StoreConfig& store) {
 
 Result<ChildProcess> StartEtcdProcess(const ClusterConfig& config, const StoreConfig& store,
                                       const EtcdBootstrap& bootstrap) {
-  // Only etcd 3.4 needs this setting. Later versions refuse it as a flag, and ignore the variable.
-  return ChildProcess::Start(
-      {.arguments = BuildArguments(config, store, bootstrap),
-       .environment = {"ETCD_EXPERIMENTAL_BACKEND_BBOLT_FREELIST_TYPE=map"}});
+  // Only etcd 3.4 needs the first setting. Later versions refuse it as a flag, and ignore the
+  // variable. Without the others, etcd would reach its peers through the host's https_proxy.
+  return ChildProcess::Start({.arguments = BuildArguments(config, store, bootstrap),
+                              .environment = {"ETCD_EXPERIMENTAL_BACKEND_BBOLT_FREELIST_TYPE=map",
+                                              "NO_PROXY=*", "no_proxy=*"}});
 }
 
 // The supervisor reads etcd's write-ahead log and passes an experimental flag, and a minor release

@@ -19,6 +19,7 @@ struct StoreMemberState {
   bool is_leader = false;
   uint64_t revision = 0;      // The database has at least this one. 0 if it is unknown.
   bool has_conflict = false;  // The database differs from another, and either may be damaged.
+  bool is_defragmenting = false;
 };
 
 // The entries of term 1 only list the initial members.

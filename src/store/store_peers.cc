@@ -26,7 +26,8 @@ Result<StoreMemberState> DecodeState(const Result<HttpResponse>& response,
                           .is_running = GetBool(state, "is_running"),
                           .is_failing = GetBool(state, "is_failing"),
                           .revision = GetInteger(state, "revision"),
-                          .has_conflict = GetBool(state, "has_conflict")};
+                          .has_conflict = GetBool(state, "has_conflict"),
+                          .is_defragmenting = GetBool(state, "is_defragmenting")};
 }
 
 }  // namespace
@@ -39,7 +40,8 @@ boost::json::value EncodeMemberState(const StoreMemberState& state) {
           {"is_failing", state.is_failing},
           {"is_leader", state.is_leader},
           {"revision", std::to_string(state.revision)},
-          {"has_conflict", state.has_conflict}};
+          {"has_conflict", state.has_conflict},
+          {"is_defragmenting", state.is_defragmenting}};
 }
 
 HttpResponse EncodeDigestResponse(std::optional<EtcdDigest> digest) {

@@ -118,7 +118,10 @@ StoreSupervisor::StoreSupervisor(const ClusterConfig& config, const StoreConfig&
       member_({{FormatEtcdUrl(config_, store_, store_.client_port)}, tls}),
       peers_(config_, store_.name, tls),
       health_(MakeError(ErrorCode::kUnavailable, "etcd has not started")),
-      maintainer_(member_, store_.quota) {
+      maintainer_(member_, store_.quota, [this] {
+        return std::ranges::any_of(peers_.FetchOtherStates().states,
+                                   &StoreMemberState::is_defragmenting);
+      }) {
   EtcdEndpoints others{.tls = tls};
   for (const StoreConfig& other : config.stores) {
     if (other.name == store.name) continue;
@@ -377,6 +380,7 @@ StoreMemberState StoreSupervisor::GetState() {
   if (state_.is_running && !HasSeenLeader(state_)) {
     state_.position = ReadLastRaftPosition(GetEtcdDirectory(store_));
   }
+  state_.is_defragmenting = maintainer_.is_defragmenting();
   return state_;
 }
 

@@ -75,7 +75,7 @@ class StoreSupervisor {
   std::shared_ptr<const EtcdHistory> disk_history_;  // Until etcd has a quorum with that disk.
   bool is_outvoted_ = false;                         // etcd must not run on this disk.
 
-  // Used only on thread_.
+  // Used only on thread_, except for maintainer_.is_defragmenting().
   EtcdMaintainer maintainer_;
   std::optional<ChildProcess> process_;
   bool trusts_disk_ = false;

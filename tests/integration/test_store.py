@@ -2,6 +2,7 @@
 
 import shutil
 import signal
+import socket
 import ssl
 import time
 
@@ -111,3 +112,22 @@ def test_unsupported_etcd_version_is_refused(tmp_path, monkeypatch, version):
                             check=False, timeout=10)
     assert result.returncode == 1
     assert "etcd 3.4 or 3.5" in result.stderr and version in result.stderr
+
+
+def test_members_ignore_the_proxy_of_the_environment(tmp_path, monkeypatch):
+    """etcd uses no proxy for a loopback address, but does for 0.0.0.0, which reaches 127.0.0.1."""
+    cluster = StoreCluster(tmp_path)
+    path = tmp_path / "cluster.toml"
+    path.write_text(path.read_text().replace(f'host = "{cluster.host}"', 'host = "0.0.0.0"')
+                    .replace(cluster.host, "127.0.0.1"))
+    cluster.host = "127.0.0.1"
+    with socket.socket() as closed_proxy:
+        closed_proxy.bind(("127.0.0.1", 0))
+        for name in ("http_proxy", "HTTP_PROXY"):
+            monkeypatch.setenv(name, f"http://127.0.0.1:{closed_proxy.getsockname()[1]}")
+        for name in ("no_proxy", "NO_PROXY"):
+            monkeypatch.setenv(name, "localhost")
+        with cluster:
+            cluster.wait_until_healthy()
+            cluster.put_key(0, "replicated")
+            assert cluster.has_key(1, "replicated")

@@ -40,5 +40,33 @@ TEST(EtcdMaintainerTest, RequestsNoCompactionWhileOneRuns) {
   }));
 }
 
+TEST(EtcdMaintainerTest, MembersDefragmentOneAtATime) {
+  const EtcdStatus status{.revision = 1, .database_size = 1_GiB};
+  Instant now = ReadClock();
+  std::optional<EtcdMaintainer> first;
+  std::optional<EtcdMaintainer> second;
+  std::atomic<int> defragmentation_count = 0;
+  HttpRouter router;
+  router.AddRoute("POST", "/v3/kv/compaction", MakeBlockingHandler([](const ServerRequest&) {
+                    return MakeJsonResponse(boost::json::object());
+                  }));
+  router.AddRoute("POST", "/v3/maintenance/defragment",
+                  MakeBlockingHandler([&](const ServerRequest&) {
+                    if (++defragmentation_count == 1) {
+                      EXPECT_TRUE(second->RunMaintenance(status, now));
+                    }
+                    return MakeJsonResponse(boost::json::object());
+                  }));
+  const auto member = StartHttpServer({}, std::move(router)).value();
+  const EtcdEndpoints endpoints{{"http://" + member->address()}};
+  first.emplace(EtcdGateway(endpoints), 1_GiB, [&] { return second->is_defragmenting(); });
+  second.emplace(EtcdGateway(endpoints), 1_GiB, [&] { return first->is_defragmenting(); });
+
+  EXPECT_TRUE(first->RunMaintenance(status, now));
+  EXPECT_EQ(defragmentation_count, 1);
+  EXPECT_TRUE(second->RunMaintenance(status, now + 2s));
+  EXPECT_EQ(defragmentation_count, 2);
+}
+
 }  // namespace
 }  // namespace wavelength
