@@ -5,7 +5,9 @@
 #include <spdlog/spdlog.h>
 
 #include <boost/beast/core/string.hpp>
+#include <boost/url/grammar/hexdig_chars.hpp>
 #include <boost/url/parse.hpp>
+#include <boost/url/rfc/pchars.hpp>
 
 #include "base/quoted_text.h"
 #include "net/connection_table.h"
@@ -70,8 +72,30 @@ bool HasUnknownTransferCoding(const HttpHead& head) {
           !boost::beast::iequals(head.headers.Get("Transfer-Encoding"), "chunked"));
 }
 
+// Percent-encodes what browsers and curl send unescaped although RFC 3986 forbids it: `|`, `[` and
+// the like, UTF-8, and a `%` that starts no escape. The brackets of an IPv6 host stay.
+void EscapeRawCharacters(std::string& target) {
+  constexpr boost::urls::grammar::lut_chars kValidCharacters = boost::urls::pchars + "/?#";
+  const size_t start =
+      target.starts_with('/') ? 0 : target.find_first_of("/?", target.find("//") + 2);
+  if (start == std::string::npos) return;
+  std::string escaped;
+  size_t copied_size = 0;
+  for (size_t index = start; index < target.size(); ++index) {
+    if (kValidCharacters(target[index])) continue;
+    const auto is_hex_digit = boost::urls::grammar::hexdig_chars;
+    if (target[index] == '%' && is_hex_digit(target[index + 1]) && is_hex_digit(target[index + 2]))
+      continue;
+    escaped.append(target, copied_size, index - copied_size);
+    escaped += fmt::format("%{:02X}", static_cast<unsigned char>(target[index]));
+    copied_size = index + 1;
+  }
+  if (copied_size > 0) target.replace(0, copied_size, escaped);
+}
+
 // Converts the target to origin form, and checks that it decodes to UTF-8.
 Status NormalizeTarget(std::string& target) {
+  EscapeRawCharacters(target);
   if (!target.starts_with('/')) {
     if (const Result<UrlParts> parts = SplitUrl(target)) target = parts->target;
   }
@@ -98,7 +122,9 @@ class HttpSession final : ServerRequest {
     do {
       if (connection_.buffered_size() == 0) {
         connection_.StartTimeout(idle_timeout_);
-        co_await connection_.ReadInput();
+        const Result<size_t> size = co_await connection_.ReadInput();
+        if (size ? *size == 0 : size.error().code == ErrorCode::kTimeout)
+          connection_.socket().stream().ShutdownWrite();
         if (connection_.buffered_size() == 0) co_return;
       }
       HttpResponse response;

@@ -37,6 +37,20 @@ std::string FormatIpAddress(const boost::asio::ip::address& address) {
   return address.to_string();
 }
 
+// The address :: stands for all addresses of both families, whatever net.ipv6.bindv6only is. If the
+// kernel lacks IPv6, `endpoint` becomes 0.0.0.0.
+Result<FileDescriptor> OpenListener(TcpEndpoint& endpoint) {
+  Result<FileDescriptor> listener = OpenSocket(endpoint);
+  if (endpoint.address() != boost::asio::ip::address_v6::any()) return listener;
+  if (!listener) {
+    endpoint.address(boost::asio::ip::address_v4::any());
+    return OpenSocket(endpoint);
+  }
+  const int is_ipv6_only = 0;
+  setsockopt(listener->get(), IPPROTO_IPV6, IPV6_V6ONLY, &is_ipv6_only, sizeof is_ipv6_only);
+  return listener;
+}
+
 struct AcceptedConnection {
   StreamSocket socket;
   std::string peer_ip;
@@ -193,7 +207,7 @@ Result<std::unique_ptr<TcpServer>> TcpServer::Start(const ListenOptions& options
   WL_ASSIGN_OR_RETURN(const auto endpoints,
                       RunBlocking(ResolveAddress(options.address, ReadClock() + kResolveTimeout)));
   TcpEndpoint endpoint = endpoints.front();
-  WL_ASSIGN_OR_RETURN(FileDescriptor listener, OpenSocket(endpoint));
+  WL_ASSIGN_OR_RETURN(FileDescriptor listener, OpenListener(endpoint));
   auto size = static_cast<socklen_t>(endpoint.size());
   // The kernel lowers the backlog to net.core.somaxconn.
   if (bind(listener.get(), endpoint.data(), size) != 0 || listen(listener.get(), INT32_MAX) != 0 ||

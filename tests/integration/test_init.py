@@ -33,6 +33,13 @@ def test_origin_site_follows_its_host(tmp_path):
         ("b", "east"), ("c", "site-0")]
 
 
+def test_named_host_listens_on_both_address_families(tmp_path):
+    run_wavelength("init", tmp_path, "--store=a", "--controller=a", "--origin=a",
+                   "--relay=a,10.0.0.1,fd00::1")
+    relays = tomllib.loads((tmp_path / "cluster.toml").read_text())["relay"]
+    assert [relay["bind_address"] for relay in relays] == ["::", "10.0.0.1", "fd00::1"]
+
+
 def test_multi_machine_configuration_runs_with_tls(tmp_path):
     # Each loopback address stands for a machine, and has ports of its own.
     subnet = f"127.{random.randrange(1, 255)}.{random.randrange(255)}"

@@ -81,6 +81,50 @@ TEST_P(HttpTest, RoutesByMethodAndDecodedPath) {
   EXPECT_EQ(response.headers.Get("allow"), "GET, HEAD, POST");
 }
 
+TEST_P(HttpTest, TakesCharactersThatBrowsersLeaveUnescapedAsText) {
+  router.AddRoute("GET", "/query", MakeSyncHandler([](ServerRequest& request) {
+                    return MakeTextResponse("text/plain",
+                                            FindQueryParameter(request.target, "q").value_or(""));
+                  }));
+  for (const std::string text : {"a|b", "[2019]", "{^`\\}", "\"<>", "100%", "%4", "%zz", "é"}) {
+    EXPECT_EQ(Send({.target = "/query?tags[]=1&q=" + text}).body, text);
+    EXPECT_EQ(Send({.target = "http://[::1]/query?q=" + text}).body, text);
+    EXPECT_EQ(Send({.target = "/echo/" + text}).body, text);
+  }
+  EXPECT_EQ(Send({.target = "/query?q=%7C|%25%"}).body, "||%%");
+  EXPECT_EQ(Send({.target = "/query?q=\xFF"}).status, 400);
+}
+
+TEST_P(HttpTest, ListensOnBothAddressFamiliesAtTheIpv6Wildcard) {
+  options.listen.tls = nullptr;
+  options.listen.address = "[::]:0";
+  router.AddRoute("GET", "/peer", MakeSyncHandler([](ServerRequest& request) {
+                    return MakeTextResponse("text/plain", request.peer_ip);
+                  }));
+  server = StartHttpServer(options, router).value();
+  const std::string port = server->address().substr(server->address().rfind(':'));
+  HttpClient plain_client(nullptr);
+  const auto fetch_peer = [&](const std::string& host) {
+    return plain_client.SendBlocking("http://" + host + port, {.target = "/peer"}).value().body;
+  };
+  EXPECT_EQ(fetch_peer("127.0.0.1"), "127.0.0.1");
+  if (!StartHttpServer({.listen = {.address = "[::1]:0"}}, router)) GTEST_SKIP() << "no IPv6";
+  EXPECT_EQ(fetch_peer("[::1]"), "::1");
+}
+
+TEST_P(HttpTest, EndsAnIdleConnectionInOrder) {
+  options.idle_timeout = 500ms;
+  StreamSocket stream = Connect();
+  const auto read_byte = [&]() -> Task<Result<size_t>> {
+    AsyncSocket socket(co_await kCurrentExecutor, std::move(stream));
+    std::string byte(1, '\0');
+    co_return co_await socket.ReadSome(byte, ReadClock() + 10s);
+  };
+  const Result<size_t> size = RunBlocking(read_byte());
+  ASSERT_TRUE(size) << size.error().message;  // A FIN without close_notify is an error.
+  EXPECT_EQ(*size, 0);
+}
+
 TEST_P(HttpTest, ForbidsCachingByDefault) {
   EXPECT_EQ(Send({.target = "/echo/a"}).headers.Get("Cache-Control"), "no-store");
   EXPECT_EQ(Send({.target = "/absent"}).headers.Get("Cache-Control"), "no-store");

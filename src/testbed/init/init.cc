@@ -74,7 +74,7 @@ void AssignHosts(const InitOptions& options, const std::vector<std::string>& hos
   for (const auto& [role, node, ports] : ListNodeSlots(config)) {
     node->name = fmt::format("{}-{}", role, role_counts[role]++);
     node->host = role == "relay" || role == "origin" ? host->substr(0, host->find('=')) : *host;
-    node->bind_address = IsIpAddress(node->host) ? node->host : "0.0.0.0";
+    node->bind_address = IsIpAddress(node->host) ? node->host : "::";
     ++host;
   }
 
