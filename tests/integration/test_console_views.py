@@ -6,6 +6,7 @@ import pytest
 from api_support import CATALOG, admit_stream, get_status, list_events
 from harness import wait_until
 from monitoring_support import wait_for_problem
+from selenium.webdriver import ActionChains
 from selenium.webdriver.common.by import By
 
 RATE_UNITS = {"b/s": 1, "kb/s": 10**3, "Mb/s": 10**6}
@@ -149,6 +150,65 @@ def test_title_page_follows_the_damage_of_its_replicas(cluster, browser):
               {...await response.json(), origins: ["origin-1"], damaged_origins: ["origin-0"]});
         };""")
     browser.wait_for_text("#title-summary", "on origin-0 (damaged), origin-1")
+
+
+def amend_replies(browser, url_part, statement):
+    """Runs `statement` on the JSON `body` of each later reply whose URL contains `url_part`."""
+    browser.execute_script("""
+        const sendRequest = fetch;
+        window.fetch = async (url, options) => {
+          const response = await sendRequest(url, options);
+          if (!url.includes(arguments[0])) return response;
+          const body = await response.json();
+          %s;
+          return Response.json(body);
+        };""" % statement, url_part)
+
+
+def test_title_page_draws_the_charts_of_a_new_version(cluster, browser):
+    open_charts(cluster, browser, "view=title&title=title-2", "curves")
+    amend_replies(browser, "titles/title-2",
+                  "body.version = 'new'; body.renditions = body.renditions?.slice(0, 1)")
+    wait_until(lambda: browser.execute_script("return charts.curves.series.length") == 2)
+    assert len(browser.find_elements(By.CSS_SELECTOR, "#curves .uplot")) == 1
+
+
+def test_event_search_tells_pending_failed_and_empty_apart(cluster, browser):
+    def read_placeholder():
+        return browser.execute_script(
+            "return getComputedStyle(document.querySelector('#event-rows'), '::after').content")
+
+    browser.open_console(cluster, "view=events&viewer=nobody")
+    wait_until(lambda: read_placeholder() == '"None"')
+    browser.execute_script("window.fetch = () => new Promise(done => window.answer = done)")
+    browser.find_match("#event-filters button").click()
+    wait_until(lambda: read_placeholder() == '"Searching…"')
+    browser.execute_script("answer(Response.json({}, {status: 400}))")
+    wait_until(lambda: read_placeholder() == '"The search failed"')
+
+
+def test_edited_stream_field_removes_the_button_that_ends_a_stream(cluster, browser):
+    browser.open_console(cluster, "view=events&stream=0123456789abcdef")
+    browser.wait_for_text("#stream-commands", "End this stream")
+    browser.find_match("input[name=stream]").send_keys("0")
+    assert browser.read_text("#stream-commands") == ""
+
+
+def test_table_under_the_pointer_names_the_fuller_resources_that_it_hides(cluster, browser):
+    browser.open_console(cluster)
+    ActionChains(browser).move_to_element(browser.find_match("#resource-rows td")).perform()
+    amend_replies(browser, "v1/resources", """body.resources.push(...Array.from(
+        {length: 15}, (_, index) => ({...body.resources.find(resource => resource.node),
+                                      name: `added-${index}`, demand_fraction: 0.99})))""")
+    browser.wait_for_text("#hidden-resources", "added-14 (99%)")
+
+
+def test_drain_lists_the_viewers_that_it_waits_for(start_cluster, browser):
+    cluster = start_cluster({"catalog": CATALOG, "topology": {"relay_count": 1}})
+    admit_stream(cluster, viewer="remaining")
+    cluster.send_request("PUT", "/v1/settings/drain/relay-0", as_operator=True)
+    browser.open_console(cluster)
+    browser.wait_for_text("#setting-rows", "1 stream left: remaining")
 
 
 def test_command_that_misses_a_shard_is_not_reported_as_failed(start_cluster, browser):

@@ -105,7 +105,10 @@ export function showResourceTable({ resources, settings }) {
   const ranking = resources
     .filter((resource) => resource.name.includes(filter))
     .sort((left, right) => getRank(right) - getRank(left));
-  replaceRankedRows("resource-rows", ranking, createCells, MAX_ROW_COUNT);
+  const hidden = replaceRankedRows("resource-rows", ranking, createCells, MAX_ROW_COUNT);
+  const names = hidden.map((resource) => `${resource.name} (${formatDemand(resource)})`).join(", ");
+  getElement("p", "hidden-resources").textContent =
+    names && `The rows keep their order while you point at them. Not shown: ${names}`;
 }
 
 /** @param {ClusterStatus} status */

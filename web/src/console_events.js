@@ -103,9 +103,13 @@ export function showEvents(signal) {
   const warning = getElement("p", "event-warning");
   const warningTexts = new Set(); // Of every page so far.
   const filters = loadFilters(form);
-  getElement("span", "stream-commands").replaceChildren(
-    filters.stream && createStreamTakedownButton(filters.stream),
-  );
+  // The button ends the stream whose events are shown, so an edit of the field removes it.
+  const commands = getElement("span", "stream-commands");
+  form.stream.oninput = () => {
+    const isShown = filters.stream && form.stream.value.trim() === filters.stream;
+    commands.replaceChildren(isShown ? createStreamTakedownButton(filters.stream) : "");
+  };
+  form.stream.oninput();
   form.onsubmit = (event) => {
     event.preventDefault();
     const values = FILTER_NAMES.map((name) => [name, form[name].value]).filter(([, text]) => text);
@@ -116,8 +120,16 @@ export function showEvents(signal) {
   async function loadPage() {
     moreButton.hidden = true;
     const url = buildUrl("v1/events", { ...filters, limit: PAGE_SIZE });
+    rows.dataset.emptyText = "Searching…";
     /** @type {EventPage} */
-    const page = await fetchAsOperator(url, { signal });
+    const page = await fetchAsOperator(url, { signal }).catch((error) => {
+      if (!signal.aborted) {
+        rows.dataset.emptyText = "The search failed";
+        moreButton.hidden = !filters.cursor;
+      }
+      throw error;
+    });
+    delete rows.dataset.emptyText;
     for (const text of describeMissingEvents(page)) warningTexts.add(text);
     warning.textContent = [...warningTexts].join(" ");
     rows.append(...page.events.map(createEventRow));

@@ -9,6 +9,7 @@ import { formatCount, formatIdentifier, formatRate, sumValues } from "./format.j
 
 const MAX_REFUSAL_ROW_COUNT = 15;
 const LISTED_VIEWER_COUNT = 5;
+const MAX_LISTED_DRAIN_COUNT = 6; // A browser opens that many connections to one server.
 
 /** @param {ClusterStatus} status */
 function showTotals({ shards, regions, nodes, control_nodes: controlNodes }) {
@@ -34,24 +35,30 @@ function showTotals({ shards, regions, nodes, control_nodes: controlNodes }) {
   updateChildren(getElement("div", "totals"), tiles);
 }
 
+/**
+ * Links to the events of the first viewers.
+ * @param {Record<string, string>} viewersByStream @param {number} totalCount
+ */
+function createViewerLinks(viewersByStream, totalCount) {
+  const entries = Object.entries(viewersByStream).slice(0, LISTED_VIEWER_COUNT);
+  const links = entries.flatMap(([stream, viewer], index) => [
+    index === 0 ? ": " : ", ",
+    createLink({ view: "events", stream }, viewer || stream),
+  ]);
+  return entries.length > 0 && totalCount > entries.length ? [...links, ", …"] : links;
+}
+
 /** @param {Problem} problem @param {Set<string>} resourceNames */
 function createProblemItem(problem, resourceNames) {
   const { resource: name, stream_count: count } = problem;
   const subject = resourceNames.has(name) ? createLink({ view: "resource", name }, name) : name;
-  const viewers = Object.entries(problem.viewers_by_stream)
-    .slice(0, LISTED_VIEWER_COUNT)
-    .flatMap(([stream, viewer], index) => [
-      index === 0 ? ": " : ", ",
-      createLink({ view: "events", stream }, viewer || stream),
-    ]);
   return createElement(
     "li",
     { className: problem.severity },
     createElement("strong", {}, subject),
     `: ${problem.problem}`,
     count > 0 ? `; affects ${formatCount(count, "viewer")}` : "",
-    ...viewers,
-    viewers.length > 0 && count > viewers.length / 2 ? ", …" : "",
+    ...createViewerLinks(problem.viewers_by_stream, count),
   );
 }
 
@@ -75,14 +82,38 @@ function describeProgress({ kind, target, rate_bps: rate }, status) {
   if (!node) return "stopped";
   const titleCount = catalog?.dependent_titles_by_origin?.[target] ?? 0;
   const streams = `${formatCount(node.stream_count, "stream")} left`;
-  return titleCount > 0 ? `${streams}, ${formatCount(titleCount, "title")} to copy` : streams;
+  return titleCount > 0 ? `${formatCount(titleCount, "title")} to copy, ${streams}` : streams;
 }
 
-/** @param {ClusterStatus} status */
-function showSettings(status) {
+/**
+ * The links to the viewers that each drain waits for, by the node's name.
+ * @param {ClusterStatus} status @param {AbortSignal} signal
+ */
+async function fetchDrainViewers({ nodes, settings }, signal) {
+  const drainedNames = settings.filter(({ kind }) => kind === "drain").map(({ target }) => target);
+  const requests = nodes
+    .filter((node) => node.stream_count > 0 && drainedNames.includes(node.name))
+    .slice(0, MAX_LISTED_DRAIN_COUNT)
+    .map(async ({ name, stream_count: count }) => {
+      const url = `v1/nodes/${encodeURIComponent(name)}/streams?limit=${LISTED_VIEWER_COUNT}`;
+      const reply = await fetchAsOperator(url, { signal });
+      return [name, createViewerLinks(reply.viewers_by_stream, count)];
+    });
+  /** @type {Record<string, import("./dom.js").Content[]>} */
+  const linksByNode = Object.fromEntries(await Promise.all(requests));
+  return new Map(Object.entries(linksByNode));
+}
+
+/** @param {ClusterStatus} status @param {Map<string, import("./dom.js").Content[]>} drainViewers */
+function showSettings(status, drainViewers) {
   const rows = status.settings.map((setting) => [
     setting.name,
-    describeProgress(setting, status),
+    createElement(
+      "span",
+      {},
+      describeProgress(setting, status),
+      ...((setting.kind === "drain" && drainViewers.get(setting.target)) || []),
+    ),
     createUndoButton(setting.kind, setting.target),
   ]);
   replaceRows("setting-rows", rows);
@@ -111,11 +142,14 @@ export function showOverview(signal) {
   async function updateView() {
     /** @type {ClusterStatus} */
     const status = await fetchAsOperator(`v1/resources?viewers=${LISTED_VIEWER_COUNT}`, { signal });
+    // The overview is of use without these lists.
+    const drainViewers = await fetchDrainViewers(status, signal).catch(() => new Map());
+    signal.throwIfAborted();
     status.resources.sort((left, right) => collator.compare(left.name, right.name));
     showTotals(status);
     showProblems(status);
     showCapacity(status);
-    showSettings(status);
+    showSettings(status, drainViewers);
     showRefusals(status.refusals);
     getElement("input", "resource-filter").oninput = () => showResourceTable(status);
     figures.hidden = false;

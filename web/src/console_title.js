@@ -90,6 +90,9 @@ export function showTitle(signal) {
 
   /** @type {(() => Promise<void>) | undefined} */
   let loadSchedule;
+  let shownVersion = "";
+  let charts = new AbortController();
+  signal.addEventListener("abort", () => charts.abort());
   pollView(async () => {
     // Unlike a title, the status needs the token.
     /** @type {ClusterStatus} */
@@ -101,12 +104,16 @@ export function showTitle(signal) {
     ]);
     /** @type {Title} */
     const title = await fetchAsOperator(getTitlePath(id), { signal });
+    signal.throwIfAborted();
     getElement("h2", "title-name").textContent = title.name || id;
     getElement("p", "title-summary").textContent = summarizeTitle(title);
-    if (!loadSchedule) {
+    if (!loadSchedule || title.version !== shownVersion) {
+      charts.abort();
+      charts = new AbortController();
+      shownVersion = title.version;
       details.hidden = false;
-      showCurves(title, signal);
-      loadSchedule = showSchedules(title, signal);
+      showCurves(title, charts.signal);
+      loadSchedule = showSchedules(title, charts.signal);
     }
     await loadSchedule();
   }, signal);

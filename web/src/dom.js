@@ -70,7 +70,8 @@ const rowKeysByTable = new Map();
 
 /**
  * Shows the first `maxCount` of `items`. While the pointer or the keyboard focus is in the table,
- * its rows keep their items, so that the operator can aim at one.
+ * its rows keep their items, so that the operator can aim at one. Returns those of the first
+ * `maxCount` items that this hides.
  * @template {{name: string}} Item
  * @param {string} bodyId @param {Item[]} items @param {(item: Item) => Content[]} createCells
  */
@@ -81,6 +82,7 @@ export function replaceRankedRows(bodyId, items, createCells, maxCount = Infinit
   const shownItems = [...new Set([...keptItems, ...items])].slice(0, maxCount);
   rowKeysByTable.set(bodyId, shownItems.map(({ name }) => name));
   replaceRows(bodyId, shownItems.map(createCells));
+  return items.slice(0, maxCount).filter((item) => !shownItems.includes(item));
 }
 
 /** The page's state is in the URL's fragment, so that it can be shared and is never sent. */
