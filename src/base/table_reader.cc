@@ -99,17 +99,9 @@ std::optional<size_t> FindRecordLength(std::string_view text, char delimiter) {
   }
 }
 
-std::string NormalizeName(std::string_view name) {
-  std::string normalized;
-  for (const unsigned char byte : name) {
-    if (std::isalnum(byte)) normalized += static_cast<char>(std::tolower(byte));
-  }
-  return normalized;
-}
-
 bool MatchesColumn(std::string_view field, const TableColumn& column) {
-  const auto matches = [normalized = NormalizeName(field)](std::string_view name) {
-    return NormalizeName(name) == normalized;
+  const auto matches = [normalized = NormalizeColumnName(field)](std::string_view name) {
+    return NormalizeColumnName(name) == normalized;
   };
   return matches(column.name) || std::ranges::any_of(column.aliases, matches);
 }
@@ -229,6 +221,14 @@ Result<double> ParseCellNumber(std::string_view text, char delimiter, bool is_in
 
 }  // namespace
 
+std::string NormalizeColumnName(std::string_view name) {
+  std::string normalized;
+  for (const unsigned char byte : name) {
+    if (std::isalnum(byte)) normalized += static_cast<char>(std::tolower(byte));
+  }
+  return normalized;
+}
+
 std::optional<size_t> TableRow::FindFieldIndex(std::string_view column) const {
   const auto found = std::ranges::find(layout_.columns, column, &TableColumn::name);
   WL_CHECK(found != layout_.columns.end());
@@ -255,7 +255,7 @@ Result<int64_t> TableRow::GetInteger(std::string_view column) const {
 Result<bool> TableRow::GetBoolean(std::string_view column) const {
   const Result<double> number = ParseCellNumber(GetText(column), layout_.delimiter, false);
   if (number && (*number == 0 || *number == 1)) return *number == 1;
-  const std::string word = NormalizeName(GetText(column));
+  const std::string word = NormalizeColumnName(GetText(column));
   if (word == "true" || word == "yes" || word == "y") return true;
   if (word == "false" || word == "no" || word == "n") return false;
   return MakeCellError(column, "is not 1, 0, true, false, yes or no");
@@ -275,6 +275,12 @@ Status ReadTable(std::string_view text, std::span<const TableColumn> columns,
   text = RemoveByteOrderMark(text);
   WL_ASSIGN_OR_RETURN(const Header header, TakeHeader(text, columns));
   const TableLayout& layout = header.layout;
+  for (size_t index = 0; options.handle_unknown_column && index < header.fields.size(); ++index) {
+    if (header.fields[index].empty() || std::ranges::count(layout.field_indexes, index) > 0)
+      continue;
+    if (const Status status = options.handle_unknown_column(header.fields[index]); !status)
+      return status.error().WithContext(fmt::format("line {}", header.line_number));
+  }
 
   RecordParser quoting_parser(layout.delimiter);
   RecordParser literal_parser(layout.delimiter, /*quote=*/'\0');

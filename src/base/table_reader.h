@@ -22,6 +22,9 @@ struct TableColumn {
   std::vector<std::string_view> aliases;
 };
 
+// The ASCII letters and digits of `name`, in lower case.
+std::string NormalizeColumnName(std::string_view name);
+
 // What the header says about a table's rows.
 struct TableLayout {
   char delimiter = ',';
@@ -67,6 +70,9 @@ struct TableOptions {
   std::function<Status(const Status&)> handle_row_error = std::identity();
   // Whether a cell's text occurs only in rows. A quoted cell that spans such a row is an error.
   std::function<bool(const std::string&)> identifies_row;
+  // Called before the first row with each header cell that names no column. An error ends the
+  // table.
+  std::function<Status(const std::string&)> handle_unknown_column;
 };
 
 // Calls `visit_row` for each data row. The header is the first line that names every required

@@ -2,8 +2,11 @@
 
 #include <algorithm>
 #include <cstring>
+#include <functional>
 #include <mutex>
 #include <ranges>
+
+#include "catalog/unicode_forms.h"
 
 namespace wavelength {
 namespace {
@@ -89,6 +92,31 @@ void TitleRegistry::RemoveIfCurrent(uint64_t version) {
     hashed_titles_by_id_.erase(current->first);
     titles_by_id_.erase(current);
   }
+}
+
+void TitleRegistry::AddSpelling(const std::string& id) {
+  const std::string nfc_id = NormalizeToNfc(id);
+  if (nfc_id == id) return;
+  const std::unique_lock lock(mutex_);
+  other_spellings_by_nfc_id_[nfc_id].insert(id);
+}
+
+std::vector<std::string> TitleRegistry::ListSpellings(std::string_view id) const {
+  std::vector spellings{NormalizeToNfc(id)};
+  const std::shared_lock lock(mutex_);
+  const auto entry = other_spellings_by_nfc_id_.find(spellings.front());
+  if (entry != other_spellings_by_nfc_id_.end())
+    spellings.insert(spellings.end(), entry->second.begin(), entry->second.end());
+  return spellings;
+}
+
+std::string TitleRegistry::ResolveId(std::string id) const {
+  if (IsAscii(id) || HasCurrentVersion(id)) return id;
+  const std::vector<std::string> spellings = ListSpellings(id);
+  const auto current =
+      std::ranges::find_if(spellings, std::bind_front(&TitleRegistry::HasCurrentVersion, this));
+  // A removed title keeps its spelling, which its takedown names.
+  return current != spellings.end() ? *current : spellings.back();
 }
 
 std::shared_ptr<const PlacedTitle> TitleRegistry::FindById(std::string_view id) const {

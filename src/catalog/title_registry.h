@@ -74,6 +74,15 @@ class TitleRegistry {
   void EraseUnloaded(const std::string& id);
   std::map<std::string, PlacedTitle> ListUnloadedTitles() const;
 
+  // IDs that differ only in their Unicode normalization form name one title. A new title has the
+  // form NFC, and one that release 0.3.0 or an earlier one published keeps its own, its *spelling*.
+  // The other methods take the spelling, so an ID from a request must pass through ResolveId.
+  void AddSpelling(const std::string& id);
+  // The form NFC of `id`, and then each other one that AddSpelling has recorded.
+  std::vector<std::string> ListSpellings(std::string_view id) const;
+  // Prefers a spelling with a current version, and among several of those `id` itself.
+  std::string ResolveId(std::string id) const;
+
   // Null if there is no such title, or if it fails Title::VerifyChecksums, which logs the reason.
   std::shared_ptr<const PlacedTitle> FindById(std::string_view id) const;
   std::shared_ptr<const PlacedTitle> FindByVersion(uint64_t version) const;
@@ -110,6 +119,7 @@ class TitleRegistry {
   std::atomic<uint64_t> damage_change_count_ = 0;
   mutable std::shared_mutex mutex_;
   std::set<uint64_t> damaged_versions_;
+  std::map<std::string, std::set<std::string>> other_spellings_by_nfc_id_;
   std::map<std::string, CurrentTitle, NaturalOrder> unloaded_titles_by_id_;
   std::map<std::string, CurrentTitle, NaturalOrder> titles_by_id_;
   // The same titles, for lookups that cannot afford NaturalOrder.

@@ -78,6 +78,7 @@ Status RunIngest(IngestCommandOptions options) {
   if (!options.removed_title_ids.empty()) return summary.Print(options.prints_json);
 
   for (const Error& error : list.errors) report_failure("", error);
+  for (const std::string& warning : list.warnings) PrintDiagnostic("warning: {}\n", warning);
   for (const auto& [extension, count] : list.skipped_counts_by_extension) {
     PrintDiagnostic(
         "warning: skipped {} file(s) with the extension {}; name a video to ingest it\n", count,

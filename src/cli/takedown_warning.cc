@@ -2,6 +2,7 @@
 
 #include "base/quoted_text.h"
 #include "base/standard_streams.h"
+#include "catalog/unicode_forms.h"
 
 namespace wavelength {
 
@@ -14,7 +15,7 @@ void WarnOfTakedowns(const ClusterAccess& cluster, const std::set<std::string>& 
   }
   for (const boost::json::value& setting : status->at("settings").as_array()) {
     const std::string id(setting.at("target").as_string());
-    if (setting.at("kind") != "takedown" || !title_ids.contains(id)) continue;
+    if (setting.at("kind") != "takedown" || !title_ids.contains(NormalizeToNfc(id))) continue;
     PrintDiagnostic("warning: title {} is taken down, and plays only after `takedown --undo`\n",
                     QuoteText(id));
   }

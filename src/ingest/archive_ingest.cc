@@ -41,7 +41,8 @@ std::vector<Result<IngestOutcome>> IngestArchive(const ClusterAccess& cluster,
   });
   std::atomic<size_t> finished_count = 0;
   RunInParallel(jobs.size(), thread_count, [&](size_t index) {
-    const IngestJob& job = jobs[index];
+    IngestJob job = jobs[index];
+    if (baselines[index]) job.title_id = baselines[index]->title_id;
     Result<IngestOutcome>& result = results[index];
     result = baselines[index]
                  ? IngestTitle(cluster, job, *baselines[index], options, MakePrintingObserver(job))

@@ -1,24 +1,14 @@
 #include "ingest/equivalent_names.h"
 
-#include <unicode/normalizer2.h>
-
 #include <algorithm>
-#include <array>
 
-#include "base/check.h"
+#include "catalog/unicode_forms.h"
 
 namespace wavelength {
 
 std::vector<std::string> ListEquivalentNames(const std::string& name) {
-  UErrorCode error = U_ZERO_ERROR;
-  static const std::array kNormalizers{icu::Normalizer2::getNFCInstance(error),
-                                       icu::Normalizer2::getNFDInstance(error)};
   std::vector<std::string> names{name};
-  for (const icu::Normalizer2* normalizer : kNormalizers) {
-    WL_CHECK(normalizer != nullptr);
-    std::string form;
-    icu::StringByteSink<std::string> sink(&form);
-    normalizer->normalizeUTF8(0, name, sink, nullptr, error);
+  for (const std::string& form : {NormalizeToNfc(name), NormalizeToNfd(name)}) {
     if (std::ranges::count(names, form) == 0) names.push_back(form);
   }
   return names;

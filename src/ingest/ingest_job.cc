@@ -5,13 +5,16 @@
 #include <boost/algorithm/string.hpp>
 #include <fstream>
 #include <map>
+#include <ranges>
 #include <regex>
 #include <set>
 
 #include "base/file.h"
 #include "base/quoted_text.h"
 #include "base/table_reader.h"
+#include "catalog/unicode_forms.h"
 #include "ingest/equivalent_names.h"
+#include "ingest/rights_columns.h"
 #include "ingest/source_probe.h"
 #include "ingest/subtitle_files.h"
 
@@ -75,10 +78,12 @@ bool IsManifest(const fs::path& path) {
          HasTableHeader(prefix, GetManifestColumns());
 }
 
-// Replaces each run of ASCII characters that a title ID cannot contain with a hyphen.
+// Converts `text` to NFC, and replaces each run of ASCII characters that a title ID cannot contain
+// with a hyphen.
 std::string DeriveTitleId(const std::string& text) {
   static const std::regex kInvalidRun(R"([\x00-\x2C/:-@\[-\^`{-\x7F]+)");
-  return boost::trim_copy_if(std::regex_replace(text, kInvalidRun, "-"), boost::is_any_of("-."));
+  return boost::trim_copy_if(std::regex_replace(NormalizeToNfc(text), kInvalidRun, "-"),
+                             boost::is_any_of("-."));
 }
 
 bool IsValidTitleId(const std::string& text) {
@@ -132,7 +137,7 @@ Result<IngestJob> ParseManifestRow(const TableRow& row, const fs::path& director
     return std::string(row.GetText(column));
   };
   IngestJob job{std::string(row.GetText("id")), find_text("name"), find_text("description")};
-  const std::string title(row.GetText("title"));
+  const std::string title = NormalizeToNfc(row.GetText("title"));
   if (job.title_id.empty() && IsValidTitleId(title)) job.title_id = title;
   if (!job.name) job.name = find_text("title");
 
@@ -172,7 +177,8 @@ class JobCollector {
       for (const fs::path& path : inputs_.paths) RecordError(AddPath(path));
     }
     for (const fs::path& path : secondary_files_) {
-      if (files_by_title_id_.contains(inputs_.title_id.value_or(DeriveTitleId(path.stem())))) {
+      if (files_by_title_id_.contains(
+              NormalizeToNfc(inputs_.title_id.value_or(DeriveTitleId(path.stem()))))) {
         CountSkippedFile(path);
       } else {
         RecordError(AddJob({.files = {path}}));
@@ -233,13 +239,30 @@ class JobCollector {
       std::error_code ignored;
       return fs::is_regular_file(ParseFileCell(cell, path.parent_path()).front(), ignored);
     };
-    return record_error(ReadTable(text, GetManifestColumns(), add_row, {record_error, names_file}));
+    const auto report_column = std::bind_front(&JobCollector::ReportUnknownColumn, this, path);
+    return record_error(
+        ReadTable(text, GetManifestColumns(), add_row, {record_error, names_file, report_column}));
+  }
+
+  Status ReportUnknownColumn(const fs::path& manifest, const std::string& name) {
+    if (ResemblesRightsColumn(name)) {
+      return MakeInvalidArgument(
+          "the column {} resembles a restriction of rights, which this release cannot enforce, so "
+          "no title of the manifest is published; delete the column and the rows that may not be "
+          "shown now to every viewer",
+          QuoteText(name));
+    }
+    const auto columns = std::views::transform(GetManifestColumns(), &TableColumn::name);
+    list_.warnings.push_back(fmt::format("{}: ignored the column {}, which is not one of {}",
+                                         manifest.string(), QuoteText(name),
+                                         fmt::join(columns, ", ")));
+    return {};
   }
 
   Status AddJob(IngestJob job) {
     const fs::path file = job.files.front();
-    job.title_id =
-        inputs_.title_id.value_or(job.title_id.empty() ? DeriveTitleId(file.stem()) : job.title_id);
+    job.title_id = NormalizeToNfc(inputs_.title_id.value_or(
+        job.title_id.empty() ? DeriveTitleId(file.stem()) : job.title_id));
     if (inputs_.name) job.name = inputs_.name;
     if (inputs_.description) job.description = inputs_.description;
     WL_RETURN_IF_ERROR(ValidateJob(job));
@@ -304,7 +327,7 @@ class JobCollector {
 
 Result<IngestJobList> ListIngestJobs(const IngestInputs& inputs) {
   if (inputs.paths.empty() && inputs.title_id && (inputs.name || inputs.description)) {
-    const IngestJob job{*inputs.title_id, inputs.name, inputs.description};
+    const IngestJob job{NormalizeToNfc(*inputs.title_id), inputs.name, inputs.description};
     WL_RETURN_IF_ERROR(ValidateJob(job));
     return IngestJobList{.jobs = {job}};
   }

@@ -47,8 +47,9 @@ struct IngestInputs {
 };
 
 struct IngestJobList {
-  std::vector<IngestJob> jobs;  // Their title IDs are valid and distinct.
+  std::vector<IngestJob> jobs;  // Their title IDs are valid, distinct and in the form NFC.
   std::vector<Error> errors;    // One for each input or manifest row that gives no job.
+  std::vector<std::string> warnings;
   // The files of directories that are no known video, trace, manifest or subtitles.
   std::map<std::string, int> skipped_counts_by_extension;
 };

@@ -61,6 +61,7 @@ Result<Publication> FetchPublication(ClusterClient& controllers, std::string_vie
       RequestState(controllers, {.target = FormatPublicationPath(title_id) + std::string(query)}));
   Publication state;
   const pb::TitleRecord& record = reply.record();
+  state.title_id = record.title_id();
   const pb::VersionRecord* current = FindVersion(record, record.current_version());
   if (current && current->has_label()) {
     state.label = current->label();
@@ -99,6 +100,8 @@ Result<PublicationClient> PublicationClient::Open(const ClusterAccess& cluster,
   PublicationClient client(cluster, std::move(title_id));
   WL_ASSIGN_OR_RETURN(client.initial_state_,
                       FetchPublication(*client.controllers_, client.title_id_));
+  client.title_id_ = client.initial_state_.title_id;
+  client.path_ = FormatPublicationPath(client.title_id_);
   client.baseline_ = std::move(baseline).value_or(client.initial_state_);
   return client;
 }

@@ -9,6 +9,7 @@ namespace wavelength {
 
 // What viewers get for one title ID.
 struct Publication {
+  std::string title_id;  // As the catalog spells it; see TitleRegistry::ResolveId.
   uint64_t version = 0;  // 0 if the title is not published.
   std::optional<pb::TitleLabel> label;
   uint64_t revision = 0;

@@ -8,6 +8,7 @@
 #include "base/number_text.h"
 #include "base/parallel_for.h"
 #include "base/quoted_text.h"
+#include "catalog/unicode_forms.h"
 #include "replication/abandoned_event_reporter.h"
 #include "replication/catalog_recovery.h"
 #include "replication/controller_refresh.h"
@@ -107,7 +108,9 @@ Result<HttpResponse> PublicationServer::AdvanceFence(const ServerRequest& /*requ
 }
 
 Result<HttpResponse> PublicationServer::GetPublication(const ServerRequest& request) {
-  const std::string& title_id = request.path_parameters[0];
+  if (!IsAscii(request.path_parameters[0]) && !updater_.is_ready())
+    return MakeError(ErrorCode::kUnavailable, "the controller has not read the title records yet");
+  const std::string title_id = updater_.registry().ResolveId(request.path_parameters[0]);
   WL_ASSIGN_OR_RETURN(pb::PublicationState state, store_.ReadConfirmation(title_id));
   WL_ASSIGN_OR_RETURN(const uint64_t fence, store_.ReadFence());
   state.set_fence(fence);

@@ -4,6 +4,7 @@
 #include <future>
 
 #include "base/quoted_text.h"
+#include "catalog/unicode_forms.h"
 #include "replication/message_body.h"
 #include "replication/replica_client.h"
 #include "replication/store_backup.h"
@@ -99,7 +100,16 @@ Status PublishTitle(PublicationClient& client, const pb::TitleManifest& manifest
 Status RemoveTitle(const ClusterAccess& cluster, std::string_view title_id) {
   WL_ASSIGN_OR_RETURN(PublicationClient client,
                       PublicationClient::Open(cluster, std::string(title_id)));
-  return client.RemoveTitle();
+  WL_RETURN_IF_ERROR(client.RemoveTitle());
+  if (IsAscii(title_id)) return {};
+  // Release 0.3.0 could publish one ID in several Unicode normalization forms.
+  for (const std::string& form : {NormalizeToNfc(title_id), NormalizeToNfd(title_id)}) {
+    WL_ASSIGN_OR_RETURN(PublicationClient other, PublicationClient::Open(cluster, form));
+    const Publication& state = other.initial_state();
+    if (state.version != 0 && state.title_id != client.initial_state().title_id)
+      WL_RETURN_IF_ERROR(other.RemoveTitle());
+  }
+  return {};
 }
 
 Result<int> SaveBackupFile(const ClusterAccess& cluster, const std::filesystem::path& path) {

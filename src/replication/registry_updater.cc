@@ -86,6 +86,7 @@ void RegistryUpdater::PlaceGeneratedTitles(const std::set<std::string>& drained_
 }
 
 bool RegistryUpdater::ApplyRecord(const pb::TitleRecord& record) {
+  registry_.AddSpelling(record.title_id());
   {
     const std::scoped_lock lock(view_mutex_);
     taken_down_title_ids_.erase(record.title_id());

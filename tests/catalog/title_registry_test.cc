@@ -41,6 +41,24 @@ TEST(TitleRegistry, KeepsAReplacedVersionUntilItIsErased) {
   EXPECT_EQ(registry.FindByVersion(second->version())->title, second);
 }
 
+TEST(TitleRegistry, ResolvesEachNormalizationFormToTheStoredSpelling) {
+  const std::string composed = "\u00C9t\u00E9";
+  const std::string decomposed = "E\u0301te\u0301";
+  const std::array<std::string, 3> forms{composed, decomposed, "\u00C9te\u0301"};
+  TitleRegistry registry;
+  for (const std::string& id : forms) EXPECT_EQ(registry.ResolveId(id), composed);
+
+  registry.AddSpelling(decomposed);
+  for (const std::string& id : forms) EXPECT_EQ(registry.ResolveId(id), decomposed);
+  registry.Put({LoadTitle({.id = composed})});
+  for (const std::string& id : forms) EXPECT_EQ(registry.ResolveId(id), composed);
+  registry.Put({LoadTitle({.id = decomposed, .content_hash = 1})});
+  EXPECT_EQ(registry.ResolveId(composed), composed);
+  EXPECT_EQ(registry.ResolveId(decomposed), decomposed);
+  EXPECT_THAT(registry.ListSpellings(forms[2]), ElementsAre(composed, decomposed));
+  EXPECT_EQ(registry.ResolveId("\xFF"), "\xFF");
+}
+
 TEST(TitleRegistry, PagesInNumericOrder) {
   TitleRegistry registry;
   for (const char* id : {"title-10", "title-9", "title-100", "title-1"})

@@ -36,6 +36,53 @@ TEST_F(IngestJobTest, ReadsSpreadsheetManifestPastBadRows) {
   EXPECT_THAT(list.errors, ElementsAre(HasMessage("line 6"), HasMessage("not UTF-8")));
 }
 
+TEST_F(IngestJobTest, WarnsOfEachUnknownManifestColumn) {
+  RunScript("touch a.mp4");
+  for (const char* name :
+       {"descripton", "Genre", "release_year", "Copyright", "production_country", "publisher",
+        "Show", "date", "Air Date", "legend", "Director", "geometry", "Année"}) {
+    WriteFileAtomically(GetPath("list.csv"), fmt::format(",file,{},\n,a.mp4,1\n", name)).value();
+    const IngestJobList list = ListIngestJobs({.paths = {GetPath("list.csv")}}).value();
+    EXPECT_THAT(list.jobs, ElementsAre(HasTitleId("a"))) << name;
+    EXPECT_THAT(list.warnings, ElementsAre(HasSubstr(fmt::format("the column \"{}\"", name))));
+  }
+}
+
+TEST_F(IngestJobTest, ManifestWithARightsColumnPublishesNothing) {
+  RunScript("touch a.mp4 b.mp4");
+  for (const char* name : {"available_from", "Available Until",    "AvailStart",
+                           "territories",    "Teritory",           "EMBARGO",
+                           "Licence end",    "license_start",      "geo",
+                           "geo-block",      "Rights (UK)",        "expires",
+                           "valid_to",       "Start Date",         "end",
+                           "publish_at",     "Release date (UTC)", "published",
+                           "country",        "Allowed Countries",  "not_before",
+                           "Verfügbar ab"}) {
+    WriteFileAtomically(GetPath("list.csv"), fmt::format("file;{}\na.mp4\nb.mp4;2030\n", name))
+        .value();
+    const IngestJobList list = ListIngestJobs({.paths = {GetPath("list.csv")}}).value();
+    EXPECT_THAT(list.jobs, ElementsAre()) << name;
+    const std::string message = fmt::format("line 1: the column \"{}\" resembles", name);
+    EXPECT_THAT(list.errors, ElementsAre(HasMessage(message.c_str())));
+  }
+}
+
+TEST_F(IngestJobTest, EverySourceOfATitleIdGivesItsComposedForm) {
+  RunScript("mkdir sub; touch a.mp4 sub/{Cafe\u0301.mp4,Caf\u00E9.mkv}");
+  WriteFileAtomically(GetPath("id.csv"), "file,id\na.mp4,Cafe\u0301\n").value();
+  WriteFileAtomically(GetPath("title.csv"), "file,title\na.mp4,Cafe\u0301\n").value();
+  for (const IngestInputs& inputs :
+       {IngestInputs{.paths = {GetPath("sub/Cafe\u0301.mp4")}},
+        IngestInputs{.paths = {GetPath("a.mp4")}, .title_id = "Cafe\u0301"},
+        IngestInputs{.title_id = "Cafe\u0301", .name = "A name"},
+        IngestInputs{.paths = {GetPath("id.csv")}},
+        IngestInputs{.paths = {GetPath("title.csv")}}}) {
+    EXPECT_THAT(ListIngestJobs(inputs)->jobs, ElementsAre(HasTitleId("Caf\u00E9")));
+  }
+  EXPECT_THAT(ListIngestJobs({.paths = {GetPath("sub")}})->errors,
+              ElementsAre(HasMessage("is also that of")));
+}
+
 TEST_F(IngestJobTest, RefusesInvalidOrSharedTitleId) {
   RunScript("touch a.mp4 b.mp4");
   EXPECT_THAT(ListIngestJobs({.paths = {GetPath("a.mp4")}, .title_id = "../x"})->errors,

@@ -98,6 +98,7 @@ bool Leader::AcceptCall(CallId id, StreamCall call) {
 void Leader::HandleCall(CallId id, StreamCall call, Instant now) {
   AdvanceClock(now);
   if (call.kind == StreamCallKind::kLocate && !call.client_position) call.client_position.emplace();
+  call.title = context_.state.titles().ResolveId(std::move(call.title));
   call_handler_.ResolveStreamId(call);
   if (!AcceptCall(id, std::move(call))) return;
   if (sessions_.IsTakeoverComplete())

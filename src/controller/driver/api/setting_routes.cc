@@ -91,8 +91,8 @@ bool MayTargetBeUnknown(const ClusterConfig& config, const pb::OperatorRecord& s
 }
 
 // Relays carry out a takedown, and origins a revocation.
-Result<HttpResponse> ExecuteOnLeader(const ApiContext& context, const pb::OperatorRecord& setting,
-                                     const ServerRequest& request) {
+Result<HttpResponse> ExecuteSetting(const ApiContext& context, const pb::OperatorRecord& setting,
+                                    const ServerRequest& request) {
   const bool accepts_unknown_target = FindQueryParameter(request.target, kUnknownTargetParameter) &&
                                       MayTargetBeUnknown(context.config, setting);
   if (auto problem = context.reconciler.ExecuteCommand(setting, accepts_unknown_target)) {
@@ -113,6 +113,34 @@ Result<HttpResponse> ExecuteOnLeader(const ApiContext& context, const pb::Operat
   if (copy_status) return MakeEmptyResponse();
   return EncodeProblem(
       MakeTransientProblem(ProblemReason::kNodeUnavailable, copy_status.error().message));
+}
+
+// Release 0.3.0 could publish one title ID in several spellings, and a takedown or an undo must
+// reach them all; see TitleRegistry::ResolveId.
+std::vector<std::string> ResolveTargets(const ApiContext& context,
+                                        const pb::OperatorRecord& setting) {
+  const bool is_takedown = setting.kind() == pb::OperatorRecord::TAKE_DOWN_TITLE;
+  if (!is_takedown && setting.kind() != pb::OperatorRecord::PIN_TITLE) return {setting.target()};
+  const TitleRegistry& registry = context.titles.registry();
+  std::vector<std::string> targets = registry.ListSpellings(setting.target());
+  std::erase_if(targets, [&](const std::string& id) {
+    return setting.is_enabled() ? !is_takedown || !registry.HasTitle(id)
+                                : !context.settings.HasSetting(setting.kind(), id);
+  });
+  if (targets.empty()) targets.push_back(registry.ResolveId(setting.target()));
+  return targets;
+}
+
+// Returns the first failure. A takedown that fails stays in force, so the other targets follow.
+Result<HttpResponse> ExecuteOnLeader(const ApiContext& context, pb::OperatorRecord setting,
+                                     const ServerRequest& request) {
+  HttpResponse result = MakeEmptyResponse();
+  for (const std::string& target : ResolveTargets(context, setting)) {
+    setting.set_target(target);
+    WL_ASSIGN_OR_RETURN(HttpResponse response, ExecuteSetting(context, setting, request));
+    if (result.status == 204) result = std::move(response);
+  }
+  return result;
 }
 
 bool HasRecorded(const HttpResponse& response) {
@@ -180,8 +208,8 @@ Task<HttpResponse> ChangeSetting(const ApiContext& context, ServerRequest& reque
   if (!setting) co_return MakeErrorResponse(setting.error());
   const bool is_forwarded = context.shard_router.IsForwarded(request);
   if (setting->kind() == pb::OperatorRecord::PIN_TITLE && setting->is_enabled() && !is_forwarded) {
-    const HttpHandler check_pin =
-        MakeBlockingHandler(std::bind_front(CheckPinFits, std::cref(context), setting->target()));
+    const HttpHandler check_pin = MakeBlockingHandler(std::bind_front(
+        CheckPinFits, std::cref(context), ResolveTargets(context, *setting).front()));
     HttpResponse response = co_await check_pin(request);
     if (response.status != 204) co_return response;
   }

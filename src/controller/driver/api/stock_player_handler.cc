@@ -169,7 +169,8 @@ class StockPlayerHandler {
     StreamCall call{.kind = StreamCallKind::kHeartbeat, .stream_id = id};
     const StreamReply stream = (co_await service_.ExecuteCall(call)).stream;
     if (stream.problem || stream.state != pb::STREAM_PARKED) co_return true;
-    const auto current = context_.titles.registry().FindById(request.path_parameters[0]);
+    const TitleRegistry& registry = context_.titles.registry();
+    const auto current = registry.FindById(registry.ResolveId(request.path_parameters[0]));
     if (offset == 0_B && (!current || current->title->version() != stream.title_version)) {
       co_return false;
     }

@@ -152,9 +152,8 @@ Result<HttpResponse> GetSubtitles(const ApiContext& context, const ServerRequest
 }
 
 // The query may name the version that a stream plays, which may have been replaced or removed.
-std::shared_ptr<const PlacedTitle> FindTitle(const TitleRegistry& registry,
+std::shared_ptr<const PlacedTitle> FindTitle(const TitleRegistry& registry, const std::string& id,
                                              const ServerRequest& request) {
-  const std::string& id = request.path_parameters[0];
   const std::optional<std::string> version = FindQueryParameter(request.target, "version");
   if (!version) return registry.FindById(id);
   auto placed = registry.FindByVersion(ParseHexWord(*version).value_or(0));
@@ -174,14 +173,14 @@ void AddTitleRoutes(HttpRouter& router, const ApiContext& context) {
   const auto add_title_route = [&](const char* pattern, auto respond) {
     const auto find_title = [&context, &titles,
                              respond](const ServerRequest& request) -> Result<HttpResponse> {
-      const std::string& id = request.path_parameters[0];
+      const std::string id = titles.registry().ResolveId(request.path_parameters[0]);
       // `ingest` reads a title that it replaces.
       if (context.settings.HasSetting(pb::OperatorRecord::TAKE_DOWN_TITLE, id) &&
           !context.operator_token.AcceptsToken(GetBearerToken(request))) {
         return EncodeProblem(MakeTakedownProblem(pb::CAUSE_TITLE_TAKEDOWN));
       }
       const bool is_current = ReadClock() < titles.GetRegistryExpiry();
-      if (const auto placed = FindTitle(titles.registry(), request))
+      if (const auto placed = FindTitle(titles.registry(), id, request))
         return respond(request, *placed);
       WL_RETURN_IF_ERROR(titles.CheckReady());
       if (!FindQueryParameter(request.target, "version") && titles.registry().HasCurrentVersion(id))
