@@ -104,8 +104,9 @@ CommandAction ConfigureIngest(CLI::App& command) {
   auto options = std::make_shared<IngestCommandOptions>();
   IngestInputs& inputs = options->inputs;
   TitleBuildOptions& build = options->ingest.build;
-  CLI::Option* files =
-      command.add_option("FILE", inputs.paths, "Media files, traces, CSV manifests or directories");
+  CLI::Option* files = command.add_option(
+      "FILE", inputs.paths,
+      "Media files, HLS or DASH playlists, traces, CSV manifests or directories");
   command.add_option("--title", inputs.title_id, "The title's ID (default: from the file name)")
       ->type_name("ID");
   command.add_option("--name", inputs.name, "The name that viewers see");

@@ -1,2 +1,2 @@
 wavelength_add_module(ingest MODULES base smoothing media catalog protocol net replication
-  LIBRARIES LibXml2::LibXml2 TEST_SHARD_COUNT 7)
+  LIBRARIES Boost::url ICU::uc LibXml2::LibXml2 TEST_SHARD_COUNT 7)

@@ -14,6 +14,7 @@
 #include "base/table_reader.h"
 #include "catalog/unicode_forms.h"
 #include "ingest/equivalent_names.h"
+#include "ingest/playlist.h"
 #include "ingest/rights_columns.h"
 #include "ingest/source_probe.h"
 #include "ingest/subtitle_files.h"
@@ -45,6 +46,18 @@ bool HasMediaExtension(const fs::path& path) {
 
 bool IsSubtitleFile(const fs::path& path) {
   return GetSubtitleFileKind(path) != SubtitleFileKind::kNone;
+}
+
+// Packagers give every title's playlist the same name, and a directory of its own.
+std::string GetDefaultName(const fs::path& file) {
+  static const std::set<std::string> kGenericStems{"dash",     "hls",    "index",    "main",
+                                                   "manifest", "master", "playlist", "stream"};
+  if (!IsPlaylist(file) || !kGenericStems.contains(boost::to_lower_copy(file.stem().string())))
+    return file.stem();
+  fs::path directory = fs::absolute(file).lexically_normal().parent_path();
+  while (kGenericStems.contains(boost::to_lower_copy(directory.filename().string())))
+    directory = directory.parent_path();
+  return directory.filename();
 }
 
 std::string ReadPrefix(const fs::path& path) {
@@ -166,6 +179,26 @@ bool HasCloserMediaFile(const std::set<std::string>& names, fs::path subtitle_st
   return false;
 }
 
+// A ladder's files may include subtitle files, named as ANYTHING.LANGUAGE.vtt.
+void MoveSubtitleFiles(IngestJob& job) {
+  if (std::ranges::all_of(job.files, IsSubtitleFile)) return;
+  std::erase_if(job.files, [&](const fs::path& path) {
+    if (!IsSubtitleFile(path)) return false;
+    const auto is_same_file = [&](const SubtitleFile& other) {
+      std::error_code ignored;
+      return fs::equivalent(other.path, path, ignored);
+    };
+    const std::string stem = path.stem();
+    if (std::ranges::none_of(job.subtitle_files, is_same_file)) {
+      job.subtitle_files.push_back(
+          {path, stem.find('.') == std::string::npos
+                     ? "und"
+                     : NormalizeLanguageTag(stem.substr(stem.find('.') + 1))});
+    }
+    return true;
+  });
+}
+
 class JobCollector {
  public:
   explicit JobCollector(const IngestInputs& inputs) : inputs_(inputs) {}
@@ -262,12 +295,14 @@ class JobCollector {
   Status AddJob(IngestJob job) {
     const fs::path file = job.files.front();
     job.title_id = NormalizeToNfc(inputs_.title_id.value_or(
-        job.title_id.empty() ? DeriveTitleId(file.stem()) : job.title_id));
+        job.title_id.empty() ? DeriveTitleId(GetDefaultName(file)) : job.title_id));
     if (inputs_.name) job.name = inputs_.name;
     if (inputs_.description) job.description = inputs_.description;
     WL_RETURN_IF_ERROR(ValidateJob(job));
+    if (IsPlaylist(file)) job.kind = SourceKind::kLadder;
     if (job.kind == SourceKind::kMedia && IsTextFile(file)) job.kind = SourceKind::kTrace;
     for (const fs::path& path : job.files) {
+      if (IsSubtitleFile(path)) continue;
       for (const std::string& name : ListEquivalentNames(path.filename())) {
         const fs::path alias = fs::path(path).replace_filename(name);
         // Another file of that name has subtitles of its own.
@@ -275,6 +310,7 @@ class JobCollector {
           WL_RETURN_IF_ERROR(AddSubtitleFiles(alias, job));
       }
     }
+    if (job.kind == SourceKind::kLadder) MoveSubtitleFiles(job);
     // Of two files in one language, the first gets the plain language tag.
     std::ranges::stable_sort(job.subtitle_files, {}, [](const SubtitleFile& subtitle_file) {
       return GetSubtitleFileKind(subtitle_file.path);
@@ -324,6 +360,10 @@ class JobCollector {
 };
 
 }  // namespace
+
+std::string IngestJob::GetName() const {
+  return name.value_or(files.empty() ? "" : GetDefaultName(files[0]));
+}
 
 Result<IngestJobList> ListIngestJobs(const IngestInputs& inputs) {
   if (inputs.paths.empty() && inputs.title_id && (inputs.name || inputs.description)) {

@@ -23,9 +23,7 @@ struct SubtitleFile {
 
 // The sources of one title.
 struct IngestJob {
-  std::string GetName() const {
-    return name.value_or(files.empty() ? "" : files[0].stem().string());
-  }
+  std::string GetName() const;
 
   std::string title_id;
   // If absent, a published title keeps its own; a new one is named after its file.

@@ -95,7 +95,8 @@ LadderAudio SelectLadderAudio(std::span<const SourceMedia> renditions,
         return std::ranges::any_of(other.audio_tracks, [&](const SourceTrack& candidate) {
           return HasSameTag(track, candidate) &&
                  (&other == &*reference ||
-                  std::pair(candidate.size, &file) > std::pair(track.size, &other));
+                  std::tuple(candidate.codec == "aac", candidate.size, &file) >
+                      std::tuple(track.codec == "aac", track.size, &other));
         });
       };
       return has_better_track(*reference) || std::ranges::any_of(audio_files, has_better_track);

@@ -1,12 +1,12 @@
 #include "ingest/source_joiner.h"
 
 #include <fcntl.h>
-#include <sys/sendfile.h>
 
 #include <algorithm>
 
 #include "base/file.h"
 #include "ingest/audio_tracks.h"
+#include "ingest/file_range.h"
 #include "ingest/program_changes.h"
 
 namespace wavelength {
@@ -33,20 +33,10 @@ FfmpegCommand MakeCopyCommand(const SourceMedia& source) {
   return command;
 }
 
-Status AppendRange(const fs::path& input_file, Bytes begin, Bytes end, int output_descriptor) {
-  WL_ASSIGN_OR_RETURN(const FileDescriptor input, OpenFile(input_file, O_RDONLY));
-  for (off_t offset = begin.count(); offset < end.count();) {
-    const ssize_t size = ::sendfile(output_descriptor, input.get(), &offset, end.count() - offset);
-    if (size == 0) break;
-    if (size < 0 && errno != EINTR) return MakeSystemError("copy " + input_file.string());
-  }
-  return {};
-}
-
 Result<SourceMedia> ExtractPart(const SourceMedia& source, Bytes begin, Bytes end,
                                 const fs::path& output_file, const IngestObserver& observer) {
   WL_ASSIGN_OR_RETURN(const auto output, OpenFile(output_file, O_WRONLY | O_CREAT | O_TRUNC));
-  WL_RETURN_IF_ERROR(AppendRange(source.path, begin, end, output.get()));
+  WL_RETURN_IF_ERROR(AppendFileRange(source.path, begin, end, output.get()));
   WL_ASSIGN_OR_RETURN(SourceMedia part, ProbeSource(output_file));
   WL_RETURN_IF_ERROR(OmitUndecodableAudio(part, observer));
   return part;
@@ -80,7 +70,7 @@ Result<SourceMedia> JoinPrograms(const SourceMedia& source, std::vector<Bytes> o
             .AddArguments({"-copyts", "-output_ts_offset", index % 2 == 0 ? "0" : "1000"})
             .AddOutput(converted_file)
             .Run());
-    WL_RETURN_IF_ERROR(AppendRange(converted_file, 0_B, kEndOfFile, output.get()));
+    WL_RETURN_IF_ERROR(AppendFileRange(converted_file, 0_B, kEndOfFile, output.get()));
   }
   return ProbeSource(output_file);
 }

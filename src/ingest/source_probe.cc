@@ -387,6 +387,9 @@ SourceMedia DescribeSource(const ProbeOutput& output) {
     } else if (GetEntry(line, "codec_tag_string") == "stpp") {  // FFmpeg calls it data.
       track.codec = "ttml";
       media.subtitle_tracks.push_back(track);
+    } else if (GetEntry(line, "codec_tag_string") == "wvtt") {  // FFmpeg does not know it.
+      track.codec = "WebVTT in MP4";
+      media.subtitle_tracks.push_back(track);
     } else if (GetEntry(line, "tag:data_type") == "vbi_vanc_smpte_436M") {
       track.codec = kAncillaryDataCodec;
       media.subtitle_tracks.push_back(track);

@@ -10,6 +10,7 @@
 #include "ingest/picture_geometry.h"
 #include "ingest/source_joiner.h"
 #include "ingest/subtitles.h"
+#include "ingest/title_sources.h"
 #include "media/synthetic_frame.h"
 #include "media/title_files.h"
 
@@ -76,49 +77,6 @@ Result<uint64_t> BuildTraceTitle(const IngestJob& job, const TraceOptions& optio
   return WriteCatalog(std::move(metadata), renditions, output_directory);
 }
 
-struct TitleSources {
-  std::vector<SourceMedia> videos;       // In descending order of their video's size.
-  std::vector<SourceMedia> other_files;  // A ladder's separate audio and subtitle tracks.
-};
-
-Result<TitleSources> ProbeSources(const IngestJob& job) {
-  TitleSources sources;
-  for (const std::filesystem::path& file : job.files) {
-    Result<SourceMedia> source = ProbeSource(file);
-    if (source && !source->has_video() &&
-        (job.kind != SourceKind::kLadder ||
-         (source->audio_tracks.empty() && source->subtitle_tracks.empty()))) {
-      source = MakeInvalidArgument("the file has no video track");
-    }
-    if (!source)
-      return file == job.files[0] ? source.error() : source.error().WithContext(file.string());
-    (source->has_video() ? sources.videos : sources.other_files).push_back(std::move(*source));
-    if (sources.videos.size() > kMaxLadderSize)
-      return MakeInvalidArgument("the ladder has over {} renditions, the limit", kMaxLadderSize);
-  }
-  if (sources.videos.empty()) return MakeInvalidArgument("the ladder has no video track");
-  std::ranges::stable_sort(sources.videos, std::greater(),
-                           [](const SourceMedia& source) { return source.video.size; });
-  return sources;
-}
-
-// A CMAF or DASH track file has one track, so a ladder of only video files most likely lacks some.
-Status CheckLadderHasSound(const TitleSources& sources, const IngestObserver& observer) {
-  const auto has_audio = [](const SourceMedia& source) { return !source.audio_tracks.empty(); };
-  if (std::ranges::any_of(sources.videos, has_audio) ||
-      std::ranges::any_of(sources.other_files, has_audio)) {
-    return {};
-  }
-  if (std::ranges::all_of(sources.videos, &SourceMedia::is_fragmented)) {
-    return MakeInvalidArgument(
-        "the files are video tracks of a CMAF or DASH ladder, without audio; name its audio track "
-        "files too or, if the title has no sound, add --allow-silent");
-  }
-  observer.report_warning(
-      "no file of the ladder has audio; if its sound is in separate files, name those too");
-  return {};
-}
-
 Status CheckKeyframeIntervals(const FrameIndex& index) {
   Duration end = index.duration;
   for (auto keyframe = index.keyframes.rbegin(); keyframe != index.keyframes.rend(); ++keyframe) {
@@ -137,19 +95,18 @@ Status CheckKeyframeIntervals(const FrameIndex& index) {
 Result<uint64_t> BuildMediaTitle(const IngestJob& job, const TitleBuildOptions& options,
                                  const std::filesystem::path& output_directory,
                                  const IngestObserver& observer) {
-  WL_ASSIGN_OR_RETURN(TitleSources title_sources, ProbeSources(job));
-  auto& [sources, other_files] = title_sources;
+  WL_ASSIGN_OR_RETURN(const TemporaryDirectory temporary,
+                      TemporaryDirectory::Create(output_directory));
+  WL_ASSIGN_OR_RETURN(TitleSources title_sources,
+                      ProbeTitleSources(job, options.allows_silent, temporary.path(), observer));
+  auto& [sources, other_files, subtitle_files] = title_sources;
   const bool is_copied = job.kind == SourceKind::kLadder;
-  if (is_copied && !options.allows_silent)
-    WL_RETURN_IF_ERROR(CheckLadderHasSound(title_sources, observer));
   // JoinSourceParts may drop their subtitles.
-  SubtitleSources subtitles{.files = job.subtitle_files, .media = sources};
+  SubtitleSources subtitles{.files = subtitle_files, .media = sources};
   for (SourceMedia& file : other_files) {
     WL_RETURN_IF_ERROR(AlignTrackFile(file, sources[0], observer));
     subtitles.media.push_back(file);
   }
-  WL_ASSIGN_OR_RETURN(const TemporaryDirectory temporary,
-                      TemporaryDirectory::Create(output_directory));
   for (size_t index = 0; index < sources.size(); ++index) {
     for (const int stream_index : sources[index].omitted_video_indexes) {
       observer.report_warning(fmt::format("video stream {} is omitted; the title shows stream {}",

@@ -6,6 +6,7 @@
 #include "base/file.h"
 #include "base/number_text.h"
 #include "ingest/last_frame_check.h"
+#include "ingest/playlist.h"
 #include "ingest/subtitle_files.h"
 #include "ingest/truncation_check.h"
 #include "media/title_files.h"
@@ -23,15 +24,8 @@ constexpr Duration kDurationTolerance = 200ms;
 // Audio may extend beyond each end of the video by 1 s without a held picture.
 constexpr Duration kStatedDurationTolerance = 2s;
 
-// A text that changes with any input of the build, except the name and the description.
-Result<std::string> DescribeInputs(const IngestJob& job, const TitleBuildOptions& options) {
-  std::string text = fmt::format("{} {} {} {}", fmt::underlying(job.kind), options.encoder.preset,
-                                 options.encoder.crf, options.trace.frame_rate.value_or(0));
-  std::vector<fs::path> paths = job.files;
-  for (const SubtitleFile& file : job.subtitle_files) {
-    if (GetSubtitleFileKind(file.path) != SubtitleFileKind::kUnsupported)
-      paths.push_back(file.path);
-  }
+Result<std::string> DescribeFiles(const std::vector<fs::path>& paths) {
+  std::string text;
   for (const fs::path& path : paths) {
     struct stat status{};
     if (::stat(path.c_str(), &status) != 0) return MakeSystemError(path.string());
@@ -40,6 +34,32 @@ Result<std::string> DescribeInputs(const IngestJob& job, const TitleBuildOptions
                         status.st_ctim.tv_sec, status.st_ctim.tv_nsec);
   }
   return text;
+}
+
+// A hash, because a playlist refers to thousands of files.
+Result<std::string> DescribePlaylistFiles(const fs::path& path) {
+  WL_ASSIGN_OR_RETURN(const Playlist playlist, ReadPlaylist(path));
+  std::vector<fs::path> paths = playlist.media_playlists;
+  for (const PlaylistTrack& track : playlist.tracks) {
+    for (const PlaylistSegment& segment : track.segments) paths.push_back(segment.path);
+  }
+  WL_ASSIGN_OR_RETURN(const std::string text, DescribeFiles(paths));
+  return ' ' + FormatHexWord(XXH3_64bits(text.data(), text.size()));
+}
+
+// A text that changes with any input of the build, except the name and the description.
+Result<std::string> DescribeInputs(const IngestJob& job, const TitleBuildOptions& options) {
+  std::vector<fs::path> paths = job.files;
+  for (const SubtitleFile& file : job.subtitle_files) {
+    if (GetSubtitleFileKind(file.path) != SubtitleFileKind::kUnsupported)
+      paths.push_back(file.path);
+  }
+  WL_ASSIGN_OR_RETURN(const std::string files, DescribeFiles(paths));
+  WL_ASSIGN_OR_RETURN(const std::string segments, IsPlaylist(job.files[0])
+                                                      ? DescribePlaylistFiles(job.files[0])
+                                                      : std::string());
+  return fmt::format("{} {} {} {}{}{}", fmt::underlying(job.kind), options.encoder.preset,
+                     options.encoder.crf, options.trace.frame_rate.value_or(0), files, segments);
 }
 
 // What a build has produced from some inputs.
@@ -134,7 +154,8 @@ Status CheckLastFrames(const IngestJob& job) {
 // A cut that leaves a valid file is evident only from the title that it would replace.
 Status CheckNotShortened(PublicationClient& client, const IngestJob& job,
                          const fs::path& directory) {
-  if (client.initial_state().version == 0) return {};
+  // The build has compared a playlist's segments with the duration that it states.
+  if (client.initial_state().version == 0 || IsPlaylist(job.files[0])) return {};
   WL_ASSIGN_OR_RETURN(const std::optional<Duration> former_duration, client.FetchDuration());
   WL_ASSIGN_OR_RETURN(const auto title, OpenTitleDirectory(directory));
   if (title->version() == client.initial_state().version ||

@@ -1,16 +1,14 @@
 #include "ingest/ttml.h"
 
-#include <libxml/parser.h>
-
 #include <algorithm>
 #include <boost/algorithm/string.hpp>
 #include <map>
-#include <memory>
 #include <regex>
 #include <set>
 
 #include "base/number_text.h"
 #include "base/quoted_text.h"
+#include "ingest/xml_document.h"
 
 namespace wavelength {
 namespace {
@@ -19,19 +17,6 @@ namespace {
 constexpr size_t kMaxParagraphChangeCount = 256;
 constexpr int kMaxStyleDepth = 4;  // Styles refer to styles, possibly in a cycle.
 constexpr size_t kMaxTimeLength = 32;
-
-std::string_view ToView(const xmlChar* text) {
-  return text != nullptr ? reinterpret_cast<const char*>(text) : "";
-}
-
-// The profiles and drafts of TTML differ in their namespaces, so names are compared without those.
-std::string GetAttribute(const xmlNode& element, std::string_view name) {
-  for (const xmlAttr* attribute = element.properties; attribute; attribute = attribute->next) {
-    if (ToView(attribute->name) == name && attribute->children != nullptr)
-      return boost::trim_copy(std::string(ToView(attribute->children->content)));
-  }
-  return "";
-}
 
 std::vector<std::string> SplitWords(const std::string& text) {
   std::vector<std::string> words;
@@ -59,11 +44,9 @@ class TtmlParser {
     WL_RETURN_IF_ERROR(ReadParameters(root));
     const Context context{.language = GetAttribute(root, "lang"),
                           .preserves_space = GetAttribute(root, "space") == "preserve"};
-    for (const xmlNode* child = root.children; child; child = child->next) {
-      if (child->type != XML_ELEMENT_NODE) continue;
-      if (ToView(child->name) == "head") ReadHead(*child);
-      if (ToView(child->name) == "body") WL_RETURN_IF_ERROR(ReadElement(*child, context));
-    }
+    for (const xmlNode* head : ListChildren(root, "head")) ReadHead(*head);
+    for (const xmlNode* body : ListChildren(root, "body"))
+      WL_RETURN_IF_ERROR(ReadElement(*body, context));
     for (SubtitleTrack& track : tracks_) {
       std::ranges::stable_sort(track.cues, {}, &SubtitleCue::start);
       if (uses_timecodes_) track.timecode_rate = rate_;
@@ -74,12 +57,6 @@ class TtmlParser {
   }
 
  private:
-  static Error MakeAttributeError(const xmlNode& element, std::string_view name,
-                                  std::string_view expectation) {
-    return MakeInvalidArgument("line {}: {}={} is not {}", xmlGetLineNo(&element), name,
-                               QuoteText(GetAttribute(element, name)), expectation);
-  }
-
   Status ReadParameters(const xmlNode& root) {
     std::map<std::string, std::vector<double>> numbers;
     for (const auto& [name, count] :
@@ -107,8 +84,7 @@ class TtmlParser {
     const std::string_view name = ToView(element.name);
     if (name == "style" || name == "region")
       styles_by_id_.emplace(GetAttribute(element, "id"), &element);
-    if (name == "documentStartOfProgramme" && element.children != nullptr)
-      program_start_ = ParseTime(boost::trim_copy(std::string(ToView(element.children->content))));
+    if (name == "documentStartOfProgramme") program_start_ = ParseTime(GetText(element));
     for (const xmlNode* child = element.children; child; child = child->next) {
       if (child->type == XML_ELEMENT_NODE) ReadHead(*child);
     }
@@ -267,29 +243,9 @@ bool IsTtml(std::string_view contents) {
 }
 
 Result<std::vector<SubtitleTrack>> ParseTtml(std::string_view contents) {
-  [[maybe_unused]] static const bool kIsInitialized = (xmlInitParser(), true);
-  // XML permits no white space before its declaration, but editors leave it.
-  contents.remove_prefix(std::min(contents.find_first_not_of(" \t\r\n"), contents.size()));
-  if (contents.empty()) return std::vector<SubtitleTrack>();
-  const std::unique_ptr<xmlParserCtxt, decltype(&xmlFreeParserCtxt)> parser(xmlNewParserCtxt(),
-                                                                            xmlFreeParserCtxt);
-  const std::unique_ptr<xmlDoc, decltype(&xmlFreeDoc)> document(
-      xmlCtxtReadMemory(
-          parser.get(), contents.data(), static_cast<int>(contents.size()), nullptr, nullptr,
-          XML_PARSE_NONET | XML_PARSE_NOERROR | XML_PARSE_NOWARNING | XML_PARSE_BIG_LINES),
-      xmlFreeDoc);
-  if (!document) {
-    const xmlError* error = xmlCtxtGetLastError(parser.get());
-    if (error == nullptr || error->message == nullptr) return MakeInvalidArgument("it is not XML");
-    const std::string_view message = error->message;
-    return MakeInvalidArgument("line {} is not valid XML: {}", error->line,
-                               QuoteText(message.substr(0, message.find('\n'))));
-  }
-  const xmlNode* root = xmlDocGetRootElement(document.get());
-  if (ToView(root->name) != "tt")
-    return MakeInvalidArgument("its root element is {}, not TTML's \"tt\"",
-                               QuoteText(ToView(root->name)));
-  return TtmlParser().ParseDocument(*root);
+  if (boost::all(contents, boost::is_space())) return std::vector<SubtitleTrack>();
+  WL_ASSIGN_OR_RETURN(const XmlDocument document, ParseXml(contents, "tt"));
+  return TtmlParser().ParseDocument(*xmlDocGetRootElement(document.get()));
 }
 
 }  // namespace wavelength
