@@ -19,6 +19,7 @@ const StoredSchedule* FindStoredSchedule(const pb::Reservation& reservation,
 std::vector<SchedulePoint> ListPoints(const pb::ReservedSchedule& schedule,
                                       const StoredSchedule& stored, const pb::Splice& splice) {
   std::vector<SchedulePoint> points;
+  points.reserve(schedule.prefix_time_deltas_us_size() + stored.point_count());
   SchedulePoint last;
   const int prefix_size =
       std::min(schedule.prefix_time_deltas_us_size(), schedule.prefix_offset_deltas_size());
@@ -39,69 +40,81 @@ std::vector<SchedulePoint> ListPoints(const pb::ReservedSchedule& schedule,
   return points;
 }
 
-// Raises each of `rates` to the schedule's rate at the corresponding time.
-bool RaiseToSchedule(const pb::Reservation& reservation, const pb::ReservedSchedule& schedule,
-                     const Title* title, std::span<const Duration> times, Duration interval,
-                     std::vector<int64_t>& rates) {
-  const StoredSchedule* stored = FindStoredSchedule(reservation, schedule, title);
+}  // namespace
+
+std::optional<ReservedSchedules> ReservedSchedules::Decode(const pb::Reservation& reservation,
+                                                           const Title* title) {
+  ReservedSchedules schedules(reservation);
+  if ((reservation.has_send_schedule() &&
+       !schedules.DecodeHop(reservation.send_schedule(), title, schedules.send_)) ||
+      (reservation.has_fetch_schedule() &&
+       !schedules.DecodeHop(reservation.fetch_schedule(), title, schedules.fetch_))) {
+    return std::nullopt;
+  }
+  return schedules;
+}
+
+bool ReservedSchedules::DecodeHop(const pb::ReservedSchedule& schedule, const Title* title,
+                                  Hop& hop) const {
+  const StoredSchedule* stored = FindStoredSchedule(*reservation_, schedule, title);
   if (stored == nullptr) return false;
-  const std::vector<SchedulePoint> points =
-      ListPoints(schedule, *stored, *reservation.splices().rbegin());
-  const Rate min_rate = reservation.reserves_curve_rate() ? stored->curve_rate() : Rate();
-  const Duration origin(reservation.clock_origin_us());
-  const auto round_down = [&](Duration time) { return time - time % interval; };
-  size_t first_index = 0;
-  for (size_t segment = 1; segment < points.size(); ++segment) {
-    const SchedulePoint& start = points[segment - 1];
-    const SchedulePoint& end = points[segment];
-    if (end.time <= start.time) continue;
-    const Duration start_clock =
-        reservation.reserves_remaining_peak() ? points[0].time : start.time;
-    const Duration start_time = round_down(origin + start_clock + (interval > 1us ? 0us : 1us));
-    while (first_index < times.size() && times[first_index] < start_time) ++first_index;
-    const Duration end_time = round_down(origin + end.time + kStartTolerance + interval - 1us);
-    if (first_index == times.size() || times[first_index] >= end_time) continue;
-    const int64_t slope = MultiplyDivideFloor((end.offset - start.offset).count(),
-                                              kBytePerMicrosecond, (end.time - start.time).count());
-    for (size_t index = first_index; index < times.size() && times[index] < end_time; ++index) {
-      rates[index] = std::max({rates[index], slope, min_rate.count()});
-    }
+  hop.points = ListPoints(schedule, *stored, *reservation_->splices().rbegin());
+  const Rate min_rate = reservation_->reserves_curve_rate() ? stored->curve_rate() : Rate();
+  hop.rates.reserve(hop.points.size());
+  for (size_t index = 1; index < hop.points.size(); ++index) {
+    const Duration duration = hop.points[index].time - hop.points[index - 1].time;
+    const Bytes size = hop.points[index].offset - hop.points[index - 1].offset;
+    const int64_t slope =
+        duration > 0s ? MultiplyDivideFloor(size.count(), kBytePerMicrosecond, duration.count())
+                      : 0;
+    hop.rates.push_back(std::max(slope, min_rate.count()));
   }
   return true;
 }
 
-Bytes ComputeBurstSize(const pb::Reservation& reservation, const pb::ReservedSchedule& schedule,
-                       const Title& title) {
-  const StoredSchedule* stored = FindStoredSchedule(reservation, schedule, &title);
-  if (stored == nullptr || schedule.prefix_time_deltas_us().empty()) return 0_B;
-  const Polyline points = ListPoints(schedule, *stored, *reservation.splices().rbegin());
-  const Duration duration(reservation.skipped_delay_us() + reservation.startup_delay_us());
-  return EvaluatePolyline(points, points.front().time + duration) - points.front().offset;
+ReservedRates ReservedSchedules::SampleRates(std::span<const Duration> times,
+                                             Duration interval) const {
+  return {SampleHop(send_, reservation_->send_floor_bps(), times, interval),
+          SampleHop(fetch_, reservation_->fetch_floor_bps(), times, interval)};
 }
 
-}  // namespace
-
-std::optional<ReservedRates> SampleReservedRates(const pb::Reservation& reservation,
-                                                 const Title* title,
-                                                 std::span<const Duration> times,
-                                                 Duration interval) {
-  ReservedRates rates{std::vector(times.size(), reservation.send_floor_bps()),
-                      std::vector(times.size(), reservation.fetch_floor_bps())};
-  if (reservation.has_send_schedule() && !RaiseToSchedule(reservation, reservation.send_schedule(),
-                                                          title, times, interval, rates.send)) {
-    return std::nullopt;
-  }
-  if (reservation.has_fetch_schedule() &&
-      !RaiseToSchedule(reservation, reservation.fetch_schedule(), title, times, interval,
-                       rates.fetch)) {
-    return std::nullopt;
+std::vector<int64_t> ReservedSchedules::SampleHop(const Hop& hop, int64_t floor,
+                                                  std::span<const Duration> times,
+                                                  Duration interval) const {
+  std::vector<int64_t> rates(times.size(), floor);
+  const Duration origin(reservation_->clock_origin_us());
+  const auto round_down = [&](Duration time) {
+    return interval > 1us ? time - time % interval : time;
+  };
+  size_t first_index = 0;
+  for (size_t segment = 1; segment < hop.points.size() && first_index < times.size(); ++segment) {
+    const SchedulePoint& start = hop.points[segment - 1];
+    const SchedulePoint& end = hop.points[segment];
+    if (end.time <= start.time) continue;
+    const Duration start_clock =
+        reservation_->reserves_remaining_peak() ? hop.points[0].time : start.time;
+    const Duration start_time = round_down(origin + start_clock + (interval > 1us ? 0us : 1us));
+    while (first_index < times.size() && times[first_index] < start_time) ++first_index;
+    const Duration end_time = round_down(origin + end.time + kStartTolerance + interval - 1us);
+    const int64_t rate = hop.rates[segment - 1];
+    for (size_t index = first_index; index < times.size() && times[index] < end_time; ++index) {
+      rates[index] = std::max(rates[index], rate);
+    }
   }
   return rates;
 }
 
-BurstSizes ComputeBurstSizes(const pb::Reservation& reservation, const Title& title) {
-  return {ComputeBurstSize(reservation, reservation.send_schedule(), title),
-          ComputeBurstSize(reservation, reservation.fetch_schedule(), title)};
+BurstSizes ReservedSchedules::ComputeBurstSizes() const {
+  return {ComputeBurstSize(reservation_->send_schedule(), send_),
+          ComputeBurstSize(reservation_->fetch_schedule(), fetch_)};
+}
+
+Bytes ReservedSchedules::ComputeBurstSize(const pb::ReservedSchedule& schedule,
+                                          const Hop& hop) const {
+  if (hop.points.empty() || schedule.prefix_time_deltas_us().empty()) return 0_B;
+  const Duration duration(reservation_->skipped_delay_us() + reservation_->startup_delay_us());
+  const SchedulePoint& start = hop.points.front();
+  return EvaluatePolyline(hop.points, start.time + duration) - start.offset;
 }
 
 }  // namespace wavelength

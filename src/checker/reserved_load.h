@@ -18,21 +18,42 @@ struct ReservedRates {
 // The promises hold for each interval of this length, counted from ledger time 0.
 inline constexpr Duration kReservedInterval = 1s;
 
-// Evaluates the formula in reservation.proto at the ascending `times`, and takes the highest rate
-// of the `interval` that contains each. Returns nothing if a schedule refers to something that
-// `title`, which may be null, does not have.
-std::optional<ReservedRates> SampleReservedRates(const pb::Reservation& reservation,
-                                                 const Title* title,
-                                                 std::span<const Duration> times,
-                                                 Duration interval = 1us);
-
 // The bytes that each hop transfers before the end of the startup.
 struct BurstSizes {
   Bytes send;
   Bytes fetch;
 };
 
-// Requires that SampleReservedRates accepts the arguments.
-BurstSizes ComputeBurstSizes(const pb::Reservation& reservation, const Title& title);
+// The schedules of one reservation, which must outlive this object.
+class ReservedSchedules {
+ public:
+  // Returns nothing if a schedule refers to something that `title`, which may be null, does not
+  // have.
+  static std::optional<ReservedSchedules> Decode(const pb::Reservation& reservation,
+                                                 const Title* title);
+
+  // Evaluates the formula in reservation.proto at the ascending `times`, and takes the highest rate
+  // of the `interval` that contains each.
+  ReservedRates SampleRates(std::span<const Duration> times, Duration interval = 1us) const;
+  BurstSizes ComputeBurstSizes() const;
+
+ private:
+  // Without a schedule, a hop has no points.
+  struct Hop {
+    Polyline points;
+    std::vector<int64_t> rates;  // Element i is that of the segment that ends at point i + 1.
+  };
+
+  explicit ReservedSchedules(const pb::Reservation& reservation) : reservation_(&reservation) {}
+
+  bool DecodeHop(const pb::ReservedSchedule& schedule, const Title* title, Hop& hop) const;
+  std::vector<int64_t> SampleHop(const Hop& hop, int64_t floor, std::span<const Duration> times,
+                                 Duration interval) const;
+  Bytes ComputeBurstSize(const pb::ReservedSchedule& schedule, const Hop& hop) const;
+
+  const pb::Reservation* reservation_;
+  Hop send_;
+  Hop fetch_;
+};
 
 }  // namespace wavelength

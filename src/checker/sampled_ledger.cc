@@ -1,7 +1,6 @@
 #include "checker/sampled_ledger.h"
 
-#include <cmath>
-
+#include "checker/sample_series.h"
 #include "protocol/timing.h"
 
 namespace wavelength {
@@ -9,7 +8,8 @@ namespace {
 
 constexpr int kMaxDenseSampleCount = 2000;
 constexpr double kSampleIntervalGrowth = 1.04;
-constexpr double kRateResolution = 1024;  // Of a reservation, in b/s at byte_scale 1.
+// The samples of these take about 10 MB, so they stay in the last-level cache until their use.
+constexpr size_t kReservationsPerSampling = 512;
 
 // A rate is reserved for at least kStartTolerance, so samples at that interval see every rate.
 std::vector<Duration> ChooseSampleTimes(const std::vector<TimedBatch>& log,
@@ -39,6 +39,15 @@ bool PermitsFloorBackups(const ClusterConfig& cluster, const std::string& relay_
   return relay != cluster.relays.end() &&
          std::ranges::count(cluster.relays, relay->region, &RelayConfig::region) >=
              cluster.admission.min_relays_for_floor_backups;
+}
+
+struct RateSpans {
+  std::span<const int64_t> send;
+  std::span<const int64_t> fetch;
+};
+
+RateSpans TakeLastRates(const ReservedRates& rates, size_t count) {
+  return {std::span(rates.send).last(count), std::span(rates.fetch).last(count)};
 }
 
 // The records that the log takes back before any viewer has heard of them.
@@ -86,6 +95,7 @@ SampledLedger::ResourceChanges SampledLedger::ApplyNextBatch() {
              batch_ledger_time_ / kReservedInterval) {
     ++present_interval_index_;
   }
+  if (next_batch_index_ > sampled_batch_end_) SampleNextReservations();
   for (const pb::LogRecord& record : entry.batch->records()) {
     if (record.is_snapshot()) continue;
     if (record.has_node()) ApplyNodeRecord(record.node());
@@ -96,9 +106,30 @@ SampledLedger::ResourceChanges SampledLedger::ApplyNextBatch() {
   return std::exchange(changes_, {});
 }
 
+void SampledLedger::SampleNextReservations() {
+  sampled_reservations_.clear();
+  while (sampled_batch_end_ < log_.size() &&
+         sampled_reservations_.size() < kReservationsPerSampling) {
+    for (const pb::LogRecord& record : log_[sampled_batch_end_++].batch->records()) {
+      if (!record.has_stream() || record.is_snapshot()) continue;
+      const pb::Reservation& reservation = record.stream().reservation();
+      if (reservation.has_path()) sampled_reservations_.try_emplace(&reservation);
+      const auto previous = reservations_.find(record.stream().stream_id());
+      if (previous != reservations_.end()) sampled_reservations_.try_emplace(previous->second);
+    }
+  }
+  SampleReservations(titles_, cluster_.byte_scale,
+                     std::span(sample_times_).subspan(present_interval_index_),
+                     sampled_reservations_);
+}
+
 void SampledLedger::ApplyNodeRecord(const pb::NodeRecord& record) {
   Node& node = nodes_[record.index()];
-  node.name = record.hello().name();
+  if (node.name != record.hello().name()) {
+    node.name = record.hello().name();
+    node.permits_floor_backups = PermitsFloorBackups(cluster_, node.name);
+    upstream_links_.clear();
+  }
   const auto set_capacity = [&](Resource& resource, std::string_view kind, int64_t measured,
                                 int64_t limit) {
     resource.name = fmt::format("{}/{}", node.name, kind);
@@ -113,14 +144,17 @@ void SampledLedger::ApplyNodeRecord(const pb::NodeRecord& record) {
   set_capacity(node.egress, "egress", capacity.egress().measured_bps(),
                capacity.egress().limit_bps());
   if (record.hello().role() != pb::ROLE_RELAY) {
-    return DetectExcess(node.egress, ListLinkMembers(cluster_, SharedLink{.origins = {node.name}}));
+    if (ExceedsLimit(node.egress))
+      DetectExcess(ListLinkMembers(cluster_, SharedLink{.origins = {node.name}}));
+    return;
   }
   set_capacity(node.ingress, "ingress", capacity.ingress().measured_bps(),
                capacity.ingress().limit_bps());
   set_capacity(node.buffer, "buffer", record.hello().buffer_bytes(), record.hello().buffer_bytes());
+  if (!ExceedsLimit(node.ingress)) return;
   LinkMembers paths = ListLinkMembers(cluster_, SharedLink());
   paths.relays = {node.name};
-  DetectExcess(node.ingress, paths);
+  DetectExcess(paths);
 }
 
 void SampledLedger::ApplySharedLinkRecord(const pb::SharedLinkRecord& record) {
@@ -146,14 +180,16 @@ void SampledLedger::ApplySharedLinkRecord(const pb::SharedLinkRecord& record) {
     link.share_ppm = record.share_ppm();
     link.bursts.SetCapacity(batch_ledger_time_, Rate(ComputeShare(link, link.limit)));
     changes_.try_emplace(&link);
-    if (link.has_logged_capacity) DetectExcess(link, members);
+    if (link.has_logged_capacity && ExceedsLimit(link)) DetectExcess(members);
   }
 }
 
-void SampledLedger::DetectExcess(const Resource& resource, const LinkMembers& paths) {
-  if (resource.load.samples.empty() ||
-      ComputeFuturePeak(resource) <= ComputeShare(resource, resource.limit))
-    return;
+bool SampledLedger::ExceedsLimit(const Resource& resource) const {
+  return !resource.load.samples.empty() &&
+         ComputeFuturePeak(resource) > ComputeShare(resource, resource.limit);
+}
+
+void SampledLedger::DetectExcess(const LinkMembers& paths) {
   for (size_t index = 0; index < shared_links_.size(); ++index) {
     if (link_members_[index].SharesPathWith(paths))
       changes_[&shared_links_[index]].detects_excess = true;
@@ -233,15 +269,15 @@ void SampledLedger::CheckBuffers() {
 void SampledLedger::AddBurst(const pb::StreamRecord& record, std::span<const Claim> claims) {
   const pb::Reservation& reservation = record.reservation();
   if (claims.empty() || reservation.skipped_delay_us() == 0) return;
-  const Title* title = titles_.at(reservation.request().title_version());
-  const BurstSizes sizes = ComputeBurstSizes(reservation, *title);
-  const ReservedRates own_rates =
-      SampleReservedRates(reservation, title, {&sample_times_[first_future_index_], 1}).value();
+  const SampledReservation& sampled = sampled_reservations_.at(&reservation).value();
+  const BurstSizes& sizes = sampled.burst_sizes;
+  const size_t future_count = sample_times_.size() - first_future_index_;
   const Node& relay = nodes_[reservation.path().relay()];
   for (const auto& [link, failed_node] : claims) {
     if (failed_node || !link->has_logged_capacity || link == &relay.buffer) continue;
     const bool is_last_hop = link == &relay.egress;
-    const int64_t own_rate = (is_last_hop ? own_rates.send : own_rates.fetch).front();
+    const std::span own_rates(is_last_hop ? sampled.rates.send : sampled.rates.fetch);
+    const int64_t own_rate = own_rates.last(future_count).front();
     link->bursts.AddBurst(
         {.stream_id = record.stream_id(),
          .planned_at = Duration(reservation.planned_at_us()),
@@ -276,9 +312,11 @@ Duration SampledLedger::FindConfirmationTime(StreamId id) const {
   return std::max(batch_time_, std::min(confirmation->second, next.time));
 }
 
-std::vector<SampledLedger::Resource*> SampledLedger::ListUpstreamLinks(uint32_t origin,
-                                                                       uint32_t relay) {
-  std::vector<Resource*> links{&nodes_[origin].egress};
+const std::vector<SampledLedger::Resource*>& SampledLedger::ListUpstreamLinks(uint32_t origin,
+                                                                              uint32_t relay) {
+  std::vector<Resource*>& links = upstream_links_[uint64_t{origin} << 32 | relay];
+  if (!links.empty()) return links;
+  links.push_back(&nodes_[origin].egress);
   for (size_t index = 0; index < shared_links_.size(); ++index) {
     if (link_members_[index].CarriesPath(nodes_[origin].name, nodes_[relay].name))
       links.push_back(&shared_links_[index]);
@@ -288,88 +326,87 @@ std::vector<SampledLedger::Resource*> SampledLedger::ListUpstreamLinks(uint32_t 
 
 std::vector<SampledLedger::Claim> SampledLedger::AddReservation(const pb::Reservation& reservation,
                                                                 int sign) {
-  const auto entry = titles_.find(reservation.request().title_version());
-  const Title* title = entry == titles_.end() ? nullptr : entry->second;
-  const auto rates = SampleReservedRates(reservation, title, sample_times_);
-  const auto peaks = SampleReservedRates(reservation, title, sample_times_, kReservedInterval);
-  if (!rates || !peaks) return {};
+  const std::optional<SampledReservation>& sampled = sampled_reservations_.at(&reservation);
+  if (!sampled) return {};
+  const std::span<const Duration> times = sample_times_;
+  const RateSpans rates = TakeLastRates(sampled->rates, times.size() - first_future_index_);
+  const RateSpans peaks =
+      TakeLastRates(sampled->interval_rates, times.size() - present_interval_index_);
   std::vector<Claim> claims;
   const auto add_claim = [&](Resource& resource, std::optional<uint32_t> failed_node,
                              std::span<const int64_t> samples) {
-    AddLoad(claims.emplace_back(Claim{&resource, failed_node}), samples, sign);
+    AddLoad(claims.emplace_back(Claim{&resource, failed_node}), times.size(), samples, sign);
+  };
+  const auto add_buffer_claim = [&](Resource& buffer, std::optional<uint32_t> failed_node,
+                                    int64_t size) {
+    AddLoad(claims.emplace_back(Claim{&buffer, failed_node}), 1, {&size, 1}, sign);
   };
 
   const pb::Path& path = reservation.path();
   // After a failure, the stream leaves its links and takes `new_links`, which can be the same.
-  const std::vector<Resource*> links = ListUpstreamLinks(path.origin(), path.relay());
+  const std::vector<Resource*>& links = ListUpstreamLinks(path.origin(), path.relay());
   const auto add_backup_claims = [&](uint32_t failed_node, const std::vector<Resource*>& new_links,
                                      std::span<const int64_t> samples) {
     for (Resource* link : new_links) add_claim(*link, failed_node, samples);
     for (Resource* link : links) {
-      if (link != &nodes_[failed_node].egress) AddLoad({link, failed_node}, rates->fetch, -sign);
+      if (link != &nodes_[failed_node].egress)
+        AddLoad({link, failed_node}, times.size(), rates.fetch, -sign);
     }
   };
   const bool reads_origin = reservation.cache_fill_id() == 0;
   Node& relay = nodes_[path.relay()];
   if (reservation.fill_rate_bps() == 0) {
-    add_claim(relay.egress, {}, rates->send);
-    AddIntervalLoad(relay.egress, peaks->send, sign);
+    add_claim(relay.egress, {}, rates.send);
+    AddIntervalLoad(relay.egress, peaks.send, sign);
   }
-  add_claim(relay.buffer, {}, std::array{reservation.relay_buffer_bytes()});
+  add_buffer_claim(relay.buffer, {}, reservation.relay_buffer_bytes());
   if (reads_origin) {
-    add_claim(relay.ingress, {}, rates->fetch);
-    AddIntervalLoad(relay.ingress, peaks->fetch, sign);
+    add_claim(relay.ingress, {}, rates.fetch);
+    AddIntervalLoad(relay.ingress, peaks.fetch, sign);
     for (Resource* link : links) {
-      add_claim(*link, {}, rates->fetch);
-      AddIntervalLoad(*link, peaks->fetch, sign);
+      add_claim(*link, {}, rates.fetch);
+      AddIntervalLoad(*link, peaks.fetch, sign);
     }
     if (path.has_backup_origin()) {
       add_backup_claims(path.origin(), ListUpstreamLinks(path.backup_origin(), path.relay()),
-                        rates->fetch);
+                        rates.fetch);
     }
   }
   if (!path.has_backup_relay()) return claims;
 
   Node& backup = nodes_[path.backup_relay()];
-  std::vector<int64_t> backup_rates = rates->send;
-  if (reservation.has_floor_backup() && PermitsFloorBackups(cluster_, relay.name)) {
+  std::vector<int64_t> backup_rates(rates.send.begin(), rates.send.end());
+  if (reservation.has_floor_backup() && relay.permits_floor_backups) {
     std::ranges::fill(backup_rates, reservation.send_floor_bps());
   }
   add_claim(backup.egress, path.relay(), backup_rates);
-  add_claim(backup.buffer, path.relay(), std::array{reservation.backup_buffer_bytes()});
+  add_buffer_claim(backup.buffer, path.relay(), reservation.backup_buffer_bytes());
   if (reads_origin) {
     add_claim(backup.ingress, path.relay(), backup_rates);
     add_backup_claims(path.relay(), ListUpstreamLinks(path.origin(), path.backup_relay()),
-                      rates->send);
+                      rates.send);
   }
   return claims;
 }
 
-void SampledLedger::AddLoad(const Claim& claim, std::span<const int64_t> samples, int sign) {
+void SampledLedger::AddLoad(const Claim& claim, size_t series_size,
+                            std::span<const int64_t> samples, int sign) {
   LoadSeries& series =
       claim.failed_node ? claim.resource->failure_loads[*claim.failed_node] : claim.resource->load;
-  series.samples.resize(samples.size());
-  int64_t peak = 0;
-  for (size_t index = std::min(first_future_index_, samples.size() - 1); index < samples.size();
-       ++index) {
-    peak = std::max(peak, series.samples[index] += sign * samples[index]);
-  }
-  series.peak = peak;
+  series.samples.resize(series_size);
+  series.peak = AddSamples(samples, sign, std::span(series.samples).last(samples.size()));
   if (!claim.failed_node) changes_.try_emplace(claim.resource);
 }
 
-void SampledLedger::AddIntervalLoad(Resource& link, std::span<const int64_t> rates,
+void SampledLedger::AddIntervalLoad(Resource& link, std::span<const int64_t> samples,
                                     int sign) const {
-  const int64_t unit = std::max<int64_t>(1, std::llround(kRateResolution * cluster_.byte_scale));
-  link.interval_load.resize(rates.size());
-  for (size_t index = present_interval_index_; index < rates.size(); ++index) {
-    if (rates[index] > 0) link.interval_load[index] += sign * (rates[index] / unit + 1) * unit;
-  }
+  link.interval_load.resize(sample_times_.size());
+  AddSamples(samples, sign, std::span(link.interval_load).last(samples.size()));
 }
 
 int64_t SampledLedger::ComputeIntervalPeak(const Resource& resource) const {
   if (resource.interval_load.empty()) return 0;
-  return std::ranges::max(std::span(resource.interval_load).subspan(present_interval_index_));
+  return FindMaxSample(std::span(resource.interval_load).subspan(present_interval_index_));
 }
 
 int64_t SampledLedger::ComputePeakFrom(const Resource& resource, Duration time) const {
@@ -414,13 +451,14 @@ std::optional<std::string> SampledLedger::FindExcess(const Claim& claim) {
 
 int64_t SampledLedger::ComputeFuturePeak(const LoadSeries& load,
                                          const LoadSeries& extra_load) const {
-  const size_t count = std::max(load.samples.size(), extra_load.samples.size());
-  int64_t peak = 0;
-  for (size_t index = std::min(first_future_index_, count - 1); index < count; ++index) {
-    peak = std::max(peak, (load.samples.empty() ? 0 : load.samples[index]) +
-                              (extra_load.samples.empty() ? 0 : extra_load.samples[index]));
-  }
-  return peak;
+  const auto get_future = [&](std::span<const int64_t> samples) {
+    return samples.empty() ? samples
+                           : samples.subspan(std::min(first_future_index_, samples.size() - 1));
+  };
+  const std::span<const int64_t> samples = get_future(load.samples);
+  const std::span<const int64_t> extra_samples = get_future(extra_load.samples);
+  if (extra_samples.empty()) return FindMaxSample(samples);
+  return samples.empty() ? FindMaxSample(extra_samples) : FindMaxSampleSum(samples, extra_samples);
 }
 
 }  // namespace wavelength

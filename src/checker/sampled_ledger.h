@@ -9,7 +9,7 @@
 #include "checker/history.h"
 #include "checker/link_members.h"
 #include "checker/report.h"
-#include "checker/reserved_load.h"
+#include "checker/sampled_reservation.h"
 
 namespace wavelength {
 
@@ -77,6 +77,7 @@ class SampledLedger {
     Resource egress;
     Resource ingress;
     Resource buffer;
+    bool permits_floor_backups = false;
   };
 
   // A resource to which a stream adds load, always or only after `failed_node` has failed.
@@ -85,10 +86,13 @@ class SampledLedger {
     std::optional<uint32_t> failed_node;
   };
 
+  // Samples each reservation that some batches, from the current one on, add or remove.
+  void SampleNextReservations();
   void ApplyNodeRecord(const pb::NodeRecord& record);
   void ApplySharedLinkRecord(const pb::SharedLinkRecord& record);
-  // If the limit of `resource`, which carries `paths`, is below its load.
-  void DetectExcess(const Resource& resource, const LinkMembers& paths);
+  bool ExceedsLimit(const Resource& resource) const;
+  // For a resource that carries `paths` and exceeds its limit.
+  void DetectExcess(const LinkMembers& paths);
   // Whether `record` sheds load because of an overcommitment of `link`, which its stream loads.
   bool RelievesLink(const pb::StreamRecord& record, const Resource& link) const;
   void ApplyStreamRecord(const pb::StreamRecord& record);
@@ -97,11 +101,12 @@ class SampledLedger {
   void AddBurst(const pb::StreamRecord& record, std::span<const Claim> claims);
   Duration FindConfirmationTime(StreamId id) const;
   // The origin's egress and the shared links between the two nodes.
-  std::vector<Resource*> ListUpstreamLinks(uint32_t origin, uint32_t relay);
+  const std::vector<Resource*>& ListUpstreamLinks(uint32_t origin, uint32_t relay);
   // Adds the reservation's load times `sign`. Returns no claims if the reservation is malformed.
   std::vector<Claim> AddReservation(const pb::Reservation& reservation, int sign);
-  void AddLoad(const Claim& claim, std::span<const int64_t> samples, int sign);
-  void AddIntervalLoad(Resource& link, std::span<const int64_t> rates, int sign) const;
+  // These two add `samples` to the end of a series.
+  void AddLoad(const Claim& claim, size_t series_size, std::span<const int64_t> samples, int sign);
+  void AddIntervalLoad(Resource& link, std::span<const int64_t> samples, int sign) const;
   // Returns a description of the first excess that involves `claim`.
   std::optional<std::string> FindExcess(const Claim& claim);
   int64_t ComputeFuturePeak(const LoadSeries& load, const LoadSeries& extra_load) const;
@@ -119,9 +124,14 @@ class SampledLedger {
   Duration batch_time_{};
   Duration batch_ledger_time_{};
   std::map<uint32_t, Node> nodes_;
+  // The results of ListUpstreamLinks, by the origin's index times 2^32 plus the relay's.
+  std::unordered_map<uint64_t, std::vector<Resource*>> upstream_links_;
   std::vector<LinkMembers> link_members_;
   std::vector<Resource> shared_links_;  // In the order of link_members_.
   std::unordered_map<StreamId, const pb::Reservation*> reservations_;  // Those that have a path.
+  // For the batches before sampled_batch_end_. Each series ends with the last of sample_times_.
+  SampledReservations sampled_reservations_;
+  size_t sampled_batch_end_ = 0;
   ResourceChanges changes_;
 };
 

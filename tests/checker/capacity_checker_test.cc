@@ -329,8 +329,9 @@ TEST_F(CapacityCheckerTest, CountsNoStoredSegmentAfterAPrefixThatSendsEveryByte)
   const pb::Reservation& reservation =
       history.shard_logs[0].back().batch->records(0).stream().reservation();
   const std::vector<Duration> times{11s, 20s, 40s, 60s};
-  EXPECT_THAT(SampleReservedRates(reservation, history.titles[0].get(), times)->send,
-              ElementsAre((6_Mbps).count(), 0, 0, 0));
+  EXPECT_THAT(
+      ReservedSchedules::Decode(reservation, history.titles[0].get())->SampleRates(times).send,
+      ElementsAre((6_Mbps).count(), 0, 0, 0));
 }
 
 }  // namespace

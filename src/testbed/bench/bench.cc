@@ -3,8 +3,10 @@
 #include <spdlog/spdlog.h>
 
 #include <boost/json/value_from.hpp>
+#include <ranges>
 
 #include "base/file.h"
+#include "base/parallel_for.h"
 #include "catalog/catalog_file.h"
 #include "checker/checker.h"
 #include "protocol/json_text.h"
@@ -39,6 +41,20 @@ Duration FindMaxLoadLateness(const History& history) {
   return lateness;
 }
 
+// A title reads and verifies its schedules at their first use, which the checker would do serially.
+void LoadPlayedTitles(const History& history) {
+  TitlesByVersion unplayed_titles = IndexTitles(history);
+  std::vector<const Title*> played_titles;
+  for (const TimedBatch& entry : std::views::join(history.shard_logs)) {
+    for (const pb::LogRecord& record : entry.batch->records()) {
+      const uint64_t version = record.stream().reservation().request().title_version();
+      if (const auto title = unplayed_titles.extract(version))
+        played_titles.push_back(title.mapped());
+    }
+  }
+  RunInParallel(played_titles.size(), 0, [&](size_t index) { played_titles[index]->renditions(); });
+}
+
 Result<boost::json::object> WriteReports(const Scenario& scenario,
                                          const std::filesystem::path& scenario_file,
                                          ScenarioRecord record,
@@ -58,6 +74,7 @@ Result<boost::json::object> WriteReports(const Scenario& scenario,
   }
   const Duration max_load_lateness = FindMaxLoadLateness(record.history);
   const Instant start_time = ReadClock();
+  LoadPlayedTitles(record.history);
   const HistoryReport report = CheckHistory(std::move(record.history));
   spdlog::info("Checked the history in {:.1f} s", ToSeconds(ReadClock() - start_time));
 
