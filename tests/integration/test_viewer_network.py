@@ -13,6 +13,14 @@ def clip(cluster, tmp_path_factory):
     return path
 
 
+def open_title_with_relay_list(cluster, browser, viewer):
+    """Returns the play button."""
+    browser.get(f"{cluster.url}/#title=film&viewer={viewer}")
+    wait_until(lambda: browser.execute_script(
+        "return performance.getEntriesByType('resource').some(e => e.name.includes('/relays'))"))
+    return browser.find_match("#play")
+
+
 def test_slow_connection_gets_a_lower_rendition_and_stops_stalling(cluster, clip, browser):
     top_rendition = cluster.send_request("GET", "/v1/titles/film").json()["renditions"][0]
     browser.get(f"{cluster.url}/#title=film&viewer=slow")
@@ -56,6 +64,61 @@ def test_page_starts_a_playback_without_a_locate(cluster, clip, browser):
         browser.wait_for_playback_past(10)
         return browser.execute_script("return directRequestCount")
     wait_until(seek_and_count_direct_requests)
+
+
+def test_play_seek_and_failover_make_no_stream_call_to_a_controller(cluster, clip, browser):
+    play_button = open_title_with_relay_list(cluster, browser, "relayed")
+    browser.execute_script("""
+        const sendRequest = fetch;
+        window.calls = [];
+        window.fetch = async (url, options) => {
+          const call = {url, method: options.method ?? "GET"};
+          if (url.includes("/v1/streams")) calls.push(call);
+          const response = await sendRequest(url, options);
+          call.hasMedia = response.headers.has("Content-Location");
+          return response;
+        };""")
+    play_button.click()
+    browser.wait_for_playback_past(0)
+    browser.seek_to_position(10)
+    browser.wait_for_playback_past(10)
+    reservation = wait_for_reservation(cluster, "relayed")
+    cluster.run_command("fault", "kill", reservation["relay"])
+    try:
+        wait_until(lambda: "relay_failover" in list_causes(cluster, "relayed"))
+        buffered_end = browser.read_video("buffered.end(0)")
+        wait_until(lambda: browser.read_video("buffered.end(0)") > buffered_end + 1)
+    finally:
+        cluster.run_command("fault", "restart", reservation["relay"])
+
+    calls = browser.execute_script("return calls")
+    controller_urls = tuple(cluster.send_request("GET", "/v1/controllers").json()["urls"])
+    assert [call for call in calls if call["url"].startswith(controller_urls)] == []
+    assert calls[0]["method"] == "POST" and calls[0]["hasMedia"]
+    failover = next(call for call in calls if "failed_relay" in call["url"])
+    assert failover["url"].startswith(cluster.get_node(reservation["backup_relay"])["url"])
+    assert failover["hasMedia"]
+
+
+def test_page_repeats_a_shed_play_after_retry_after_and_falls_back_to_a_controller(
+        cluster, clip, browser):
+    play_button = open_title_with_relay_list(cluster, browser, "shed")
+    browser.execute_script("""
+        const sendRequest = fetch;
+        window.plays = [];
+        window.fetch = async (url, options) => {
+          if (!url.includes("/v1/streams?")) return sendRequest(url, options);
+          plays.push({origin: new URL(url).origin, time: performance.now()});
+          if (url.startsWith(location.origin)) return sendRequest(url, options);
+          const reason = plays.length === 1 ? "overloaded" : "not_leader";
+          return Response.json({reason}, {status: 503, headers: {"Retry-After": "1"}});
+        };""")
+    play_button.click()
+    browser.wait_for_playback_past(0)
+    plays = browser.execute_script("return plays")
+    origins = [play["origin"] for play in plays]
+    assert origins[0] == origins[1] != origins[2] and origins[3:] == [cluster.url]
+    assert plays[1]["time"] - plays[0]["time"] >= 999
 
 
 def test_page_seeks_and_fails_over_on_a_path_with_delay_and_loss(

@@ -6,18 +6,25 @@ const FAULT_REASONS = ["not_leader", "store_unavailable", "node_unavailable", "u
 /** A problem response of the API. */
 export class ApiError extends Error {
   /** @param {number} status
-   * @param {{reason?: string, detail?: string, outcome?: string}} problem */
-  constructor(status, problem) {
+   * @param {{reason?: string, detail?: string, outcome?: string}} problem
+   * @param {number} retryAfterMs The least delay before the request is repeated. */
+  constructor(status, problem, retryAfterMs = 0) {
     super(problem.detail ?? `HTTP status ${status}`);
     this.status = status;
     this.reason = problem.reason ?? "";
     this.outcome = problem.outcome;
+    this.retryAfterMs = retryAfterMs;
   }
 }
 
 /** Throws an ApiError unless `response` succeeded. @param {Response} response */
 export async function checkResponse(response) {
-  if (!response.ok) throw new ApiError(response.status, await response.json().catch(() => ({})));
+  if (response.ok) return;
+  const problem = await response.json().catch(() => ({}));
+  // Another server can take such a request at once.
+  const isLocalFault = problem.reason === "not_leader";
+  const retryAfterSeconds = isLocalFault ? 0 : Number(response.headers.get("Retry-After")) || 0;
+  throw new ApiError(response.status, problem, retryAfterSeconds * 1000);
 }
 
 /** Whether a request got no response, or was aborted or timed out. @param {unknown} error */

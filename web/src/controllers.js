@@ -3,10 +3,10 @@
 // Requests are not hedged, because two attempts of a locate would both follow their redirects and
 // displace each other on the relay. Health checks are hedged instead; see journal/viewer-page.md.
 
-import { ApiError, checkResponse, isFault } from "./api.js";
+import { ApiError, checkResponse, hasReason, isFault } from "./api.js";
 import { retryOperation, sleepFor } from "./timing.js";
 
-const HEALTH_CHECK_INTERVAL_MS = 500;
+export const HEALTH_CHECK_INTERVAL_MS = 500;
 const HEALTH_CHECK_TIMEOUT_MS = 2000;
 // One round trip of the slowest supported path, with a retransmission.
 const HEDGE_DELAY_MS = 400;
@@ -61,9 +61,7 @@ function startSelection(isPreferred) {
 /**
  * Makes one attempt, which is aborted if another controller is selected before the response.
  * Throws an ApiError for a controller's error status, but not for that of a redirect's target.
- * @param {string} path
- * @param {RequestInit & {signal: AbortSignal, holdMs?: number}} options
- *   `holdMs` is how long a healthy controller may hold the request.
+ * @param {string} path @param {RequestOptions} options
  */
 export async function sendRequest(path, { signal, holdMs = 0, ...options }) {
   const baseUrl = currentUrl;
@@ -101,16 +99,20 @@ export async function sendRequest(path, { signal, holdMs = 0, ...options }) {
  * @property {string | null} [token]
  * @property {AbortSignal} [signal]
  * @property {boolean} [keepalive]
- * @property {number} [holdMs] See sendRequest.
+ * @property {number} [holdMs] As in RequestOptions.
  * @property {(error: unknown) => void} [handleAttemptError]
+ * @property {{sendRequest: typeof sendRequest}} [route] Chooses each attempt's server.
  */
 
 /**
- * Returns the response's body. Repeats the request after faults, for up to REQUEST_TIMEOUT_MS.
+ * Repeats the request for up to REQUEST_TIMEOUT_MS after faults, and with a `route` also after
+ * overload. That timeout does not apply to a body that `readResponse` leaves unread.
+ * @template Value
  * @param {string} path @param {CallOptions} options
+ * @param {(response: Response) => Promise<Value>} readResponse
  */
-export async function fetchText(path, options = {}) {
-  const { body, token, signal: callerSignal, handleAttemptError, ...fetchOptions } = options;
+export async function fetchWithRetries(path, options, readResponse) {
+  const { body, token, signal: callerSignal, handleAttemptError, route, ...fetchOptions } = options;
   // fetch() would reject such a header with the TypeError of a network failure.
   if (token && /\p{Control}/u.test(token)) {
     throw new ApiError(401, { detail: "the token has a control character" });
@@ -124,18 +126,26 @@ export async function fetchText(path, options = {}) {
   if (body) headers.set("Content-Type", "application/json");
   // fetch() sends each character of a header as one byte.
   if (token) headers.set("Authorization", `Bearer ${String.fromCharCode(...tokenBytes)}`);
-  const timeout = AbortSignal.timeout(REQUEST_TIMEOUT_MS);
-  const signal = callerSignal ? AbortSignal.any([callerSignal, timeout]) : timeout;
+  const timeout = new AbortController();
+  const timer = setTimeout(() => timeout.abort(), REQUEST_TIMEOUT_MS);
+  const signal = callerSignal ? AbortSignal.any([callerSignal, timeout.signal]) : timeout.signal;
   const request = { ...fetchOptions, headers, body: body && JSON.stringify(body), signal };
   async function sendAttempt() {
     try {
-      return await (await sendRequest(path, request)).text();
+      return await readResponse(await (route ?? { sendRequest }).sendRequest(path, request));
     } catch (error) {
       handleAttemptError?.(error);
       throw error;
     }
   }
-  return retryOperation(sendAttempt, isFault, signal);
+  const shouldRetry = (/** @type {unknown} */ error) =>
+    isFault(error) || (route !== undefined && hasReason(error, "overloaded"));
+  return retryOperation(sendAttempt, shouldRetry, signal).finally(() => clearTimeout(timer));
+}
+
+/** Returns the response's body. @param {string} path @param {CallOptions} options */
+export function fetchText(path, options = {}) {
+  return fetchWithRetries(path, options, (response) => response.text());
 }
 
 /** As fetchText. @param {string} path @param {CallOptions} options @returns {Promise<any>} */

@@ -1,9 +1,8 @@
 // Receives the bytes of one playback, and continues from the next byte when a relay fails.
 
 import { ApiError, isTransient } from "./api.js";
-import { sendRequest } from "./controllers.js";
 import { ThroughputMeter } from "./throughput.js";
-import { increaseRetryDelay, sleepFor } from "./timing.js";
+import { increaseRetryDelay, sleepBeforeRetry } from "./timing.js";
 import { findRendition, TS_PACKET_SIZE } from "./transport_stream.js";
 
 const RELAY_SILENCE_TIMEOUT_MS = 1500;
@@ -11,12 +10,15 @@ const RELAY_SILENCE_TIMEOUT_MS = 1500;
 const RESPONSE_TIMEOUT_MS = 4000;
 // The plan of a play or seek assumes a connection within this time. A hidden tab can take longer.
 const MAX_RELAY_URL_AGE_MS = 250;
+// A relay pauses a stream whose response has been unread for 2 s.
+const MAX_RESPONSE_AGE_MS = 1500;
 
 /**
  * @typedef {object} DownloadListener
  * @property {(parameters: Record<string, unknown>) => string} buildLocateUrl
  * @property {() => {playout_us: number, playing: boolean}} getPlayout
- * @property {(clockSeconds: number) => void} handleConnection Receives the relay's stream clock.
+ * @property {(clockOrigin: number) => void} handleConnection Receives the performance.now() at
+ *   which the relay's stream clock read 0.
  * @property {(packets: ArrayBuffer, offset: number) => void} handlePackets
  * @property {(error: unknown) => void} handleRetry
  */
@@ -32,15 +34,24 @@ export class MediaDownload {
   #burstEndOffset = 0;
   #failedRelay = "";
   #needsNewPlan = false;
-  #unusedRelayUrl;
+  #route;
+  /** The play or seek reply, until the first connection. @type {StreamReply | undefined} */
+  #unusedReply;
   #relayUrlDeadline = performance.now() + MAX_RELAY_URL_AGE_MS;
-  #relayOrigin = "";
 
-  /** @param {string | undefined} relayMediaUrl Of the play or seek reply that has just arrived.
-   * @param {DownloadListener} listener */
-  constructor(relayMediaUrl, listener) {
-    this.#unusedRelayUrl = relayMediaUrl;
+  /** @param {StreamReply} reply Of the play or seek that has just been answered.
+   * @param {import("./relays.js").CallRoute} route @param {DownloadListener} listener */
+  constructor(reply, route, listener) {
+    this.#unusedReply = reply;
+    this.#route = route;
     this.#listener = listener;
+    if (reply.relay_media_url) route.setRelays(reply.relay_media_url, reply.backup_relay_url);
+  }
+
+  /** Closes the media response of the reply, if the download has not started. */
+  discardReply() {
+    this.#unusedReply?.media?.connection.abort();
+    this.#unusedReply = undefined;
   }
 
   /** @returns {ClientPosition} */
@@ -49,12 +60,9 @@ export class MediaDownload {
     return { ...playout, offset_bytes: this.#offset, rendition: this.rendition };
   }
 
-  /** Opens a connection to the last relay, so that its handshakes overlap a controller call. */
-  preconnectToRelay() {
-    if (!this.#relayOrigin) return;
-    const link = document.createElement("link");
-    Object.assign(link, { rel: "preconnect", href: this.#relayOrigin, crossOrigin: "anonymous" });
-    document.head.appendChild(link).remove();
+  /** Whether the last response has started with a burst. */
+  hasBurst() {
+    return this.#burstEndOffset > 0;
   }
 
   /** Whether the relay has yet to deliver bytes that must precede the start of playback. */
@@ -77,6 +85,7 @@ export class MediaDownload {
     this.throughput.clearSamples();
     for (let delayMs = 0; ; delayMs = increaseRetryDelay(delayMs)) {
       const previousOffset = this.#offset;
+      let failure;
       try {
         if (await this.#receiveResponse(signal)) return;
         this.#failedRelay = "";
@@ -85,10 +94,10 @@ export class MediaDownload {
         if (error instanceof ApiError && error.status === 416) return;
         if (!isTransient(error)) throw error;
         this.throughput.clearSamples();
-        this.#listener.handleRetry(error);
+        this.#listener.handleRetry((failure = error));
       }
       if (this.#offset > previousOffset) delayMs = 0;
-      await sleepFor(delayMs, signal);
+      await sleepBeforeRetry(failure, delayMs, signal);
     }
   }
 
@@ -102,7 +111,10 @@ export class MediaDownload {
       while (!this.#needsNewPlan) {
         clearTimeout(timer);
         timer = setTimeout(() => connection.abort(), RELAY_SILENCE_TIMEOUT_MS);
-        const { value } = await reader.read();
+        const { value } = await reader.read().catch((error) => {
+          if (!signal.aborted) this.#route.reportRelayFailure();
+          throw error;
+        });
         signal.throwIfAborted();
         if (!value) return true;
         this.#deliverPackets(value);
@@ -114,10 +126,22 @@ export class MediaDownload {
     }
   }
 
+  /** The media response of the reply, unless it is too old. @param {AbortSignal} signal */
+  #takeReplyMedia(signal) {
+    const media = this.#unusedReply?.media;
+    if (!media) return undefined;
+    if (signal.aborted || performance.now() - media.arrivalTime > MAX_RESPONSE_AGE_MS) {
+      return void this.discardReply();
+    }
+    this.#unusedReply = undefined;
+    signal.addEventListener("abort", () => media.connection.abort());
+    return media;
+  }
+
   /** @param {AbortSignal} signal */
   #requestMedia(signal) {
-    const relayUrl = this.#unusedRelayUrl;
-    this.#unusedRelayUrl = undefined;
+    const relayUrl = this.#unusedReply?.relay_media_url;
+    this.#unusedReply = undefined;
     if (relayUrl && performance.now() < this.#relayUrlDeadline) {
       return fetch(relayUrl, { cache: "no-store", signal });
     }
@@ -125,21 +149,25 @@ export class MediaDownload {
     const parameters = { ...position, playing: Number(playing), failed_relay: this.#failedRelay };
     const headers = { Range: `bytes=${offset}-` };
     const url = this.#listener.buildLocateUrl(parameters);
-    return sendRequest(url, { headers, signal });
+    return this.#route.sendRequest(url, { headers, signal });
   }
 
   /** @param {AbortSignal} signal */
   async #openConnection(signal) {
-    const response = await this.#requestMedia(signal);
+    const media = this.#takeReplyMedia(signal);
+    const response = media?.response ?? (await this.#requestMedia(signal));
+    const { headers } = response;
     // Only a controller's refusal is final; after a relay's, the controller is asked again.
     if (!response.ok || !response.body) {
       throw new ApiError(502, { detail: `the relay answered with status ${response.status}` });
     }
-    this.#relayOrigin = new URL(response.url).origin;
-    this.#failedRelay = response.headers.get("Wavelength-Relay") ?? "";
+    const mediaUrl = headers.get("Content-Location") ?? response.url;
+    this.#route.setRelays(mediaUrl, headers.get("Wavelength-Backup-Relay-Url"));
+    this.#failedRelay = headers.get("Wavelength-Relay") ?? "";
     this.#needsNewPlan = false;
-    this.#burstEndOffset = Number(response.headers.get("Wavelength-Burst-End-Offset"));
-    this.#listener.handleConnection(Number(response.headers.get("Wavelength-Clock-Us")) / 1e6);
+    this.#burstEndOffset = Number(headers.get("Wavelength-Burst-End-Offset"));
+    const clockMs = Number(headers.get("Wavelength-Clock-Us")) / 1000;
+    this.#listener.handleConnection((media?.arrivalTime ?? performance.now()) - clockMs);
     return response.body.getReader();
   }
 

@@ -18,12 +18,19 @@ const MAX_PREFETCH_BYTES = 8 * 2 ** 20;
 // mpegts.js rounds timestamps to milliseconds.
 const TIME_TOLERANCE_SECONDS = 0.002;
 const BURST_POLL_INTERVAL_MS = 10;
+// After a burst, the picture may start this long before the relay's clock permits it. The guard
+// time of a schedule is at most START_GUARD_SECONDS at first, and then grows by 0.4 s a second. So
+// a lead costs no guard time if the buffer holds (1 + 0.4) / 0.4 times that lead in addition.
+const MAX_CLOCK_LEAD_SECONDS = 0.3;
+const START_GUARD_SECONDS = 0.8;
+const BUFFER_TO_LEAD_RATIO = 3.5;
 
 /**
  * @typedef {object} PlaybackOptions
  * @property {Title} title
  * @property {number} targetSeconds The first picture to show; not before the stream's keyframe.
  * @property {number} audioTrackIndex
+ * @property {import("./relays.js").CallRoute} route
  * @property {(parameters: Record<string, unknown>) => string} buildLocateUrl
  * @property {(startSeconds: number | undefined) => void} handleTimeline Receives the position at
  *   the video's time 0 once the video is at the target, and undefined before the video is emptied.
@@ -60,11 +67,11 @@ export class Playback {
     this.#player = player;
     this.#loaderPromise = loaderPromise;
     player.on(mpegts.Events.ERROR, (_, detail) => options.handleFailure(new Error(detail)));
-    this.download = new MediaDownload(stream.relay_media_url, {
+    this.download = new MediaDownload(stream, options.route, {
       buildLocateUrl: options.buildLocateUrl,
       getPlayout: () => this.#getPlayout(),
-      handleConnection: (clockSeconds) => {
-        this.#clockOrigin = performance.now() - clockSeconds * 1000;
+      handleConnection: (clockOrigin) => {
+        this.#clockOrigin = clockOrigin;
         this.#scheduleStart();
       },
       handlePackets: async (packets, offset) => {
@@ -135,6 +142,7 @@ export class Playback {
 
   destroyPlayer() {
     this.stopVideo();
+    this.download.discardReply();
     this.#options.handleTimeline(undefined);
     this.#player.destroy();
   }
@@ -238,9 +246,14 @@ export class Playback {
   #scheduleStart() {
     clearTimeout(this.#startTimer);
     if (this.#clockOrigin === undefined) return;
-    this.#startTimer = this.download.isReceivingBurst()
-      ? setTimeout(() => this.#scheduleStart(), BURST_POLL_INTERVAL_MS)
-      : setTimeout(() => this.#playVideo(), this.#getStartDelaySeconds() * 1000);
+    const delay = this.#getStartDelaySeconds();
+    const mayLead = this.download.hasBurst() && delay > 0 && delay <= MAX_CLOCK_LEAD_SECONDS;
+    const lacksVideo =
+      mayLead && this.getBufferedSeconds() < START_GUARD_SECONDS + BUFFER_TO_LEAD_RATIO * delay;
+    this.#startTimer =
+      this.download.isReceivingBurst() || lacksVideo
+        ? setTimeout(() => this.#scheduleStart(), BURST_POLL_INTERVAL_MS)
+        : setTimeout(() => this.#playVideo(), mayLead ? 0 : delay * 1000);
   }
 
   async #playVideo() {

@@ -1,7 +1,8 @@
 // The API calls of one stream.
 
 import { ApiError, buildUrl, isFault } from "./api.js";
-import { fetchJson } from "./controllers.js";
+import { fetchJson, fetchWithRetries } from "./controllers.js";
+import { CallRoute, hasMedia } from "./relays.js";
 import { retryOperation } from "./timing.js";
 
 const QUEUE_POLL_SECONDS = 2;
@@ -12,6 +13,7 @@ function generateIdempotencyKey() {
 }
 
 export class StreamClient {
+  route = new CallRoute();
   #path = "";
   #sequence = 0;
 
@@ -23,14 +25,18 @@ export class StreamClient {
    */
   async requestStream(body, token, handleQueued, signal) {
     const headers = { "Idempotency-Key": generateIdempotencyKey() };
-    const playPath = buildUrl("v1/streams", { sequence: ++this.#sequence, awaits_burst: 1 });
+    const query = { sequence: ++this.#sequence, awaits_burst: 1, with_media: 1 };
     // `signal` does not abort this call, because only its reply names the stream to release.
-    let stream = await fetchJson(playPath, { method: "POST", headers, body, token });
+    const playOptions = { method: "POST", headers, body, token };
+    let stream = await this.#fetchStream(buildUrl("v1/streams", query), playOptions);
     this.#path = `v1/streams/${stream.id}`;
-    if (signal.aborted) this.releaseStream();
+    if (signal.aborted) {
+      stream.media?.connection.abort();
+      this.releaseStream();
+    }
     signal.throwIfAborted();
-    const url = buildUrl(this.#path, { changes: 0, max_wait_s: QUEUE_POLL_SECONDS });
-    const pollQueue = () => fetchJson(url, { signal, holdMs: QUEUE_POLL_SECONDS * 1000 });
+    const url = buildUrl(this.#path, { changes: 0, max_wait_s: QUEUE_POLL_SECONDS, with_media: 1 });
+    const pollQueue = () => this.#fetchStream(url, { signal, holdMs: QUEUE_POLL_SECONDS * 1000 });
     while (stream.state === "queued") {
       handleQueued(stream.wait_s);
       const deadline = performance.now() + stream.wait_s * 1000;
@@ -46,19 +52,21 @@ export class StreamClient {
    * @returns {Promise<StreamReply>} */
   updateStream(fields, signal) {
     const body = { ...fields, sequence: ++this.#sequence };
-    return fetchJson(this.#path, { method: "PATCH", body, signal });
+    const path = "position_s" in fields ? buildUrl(this.#path, { with_media: 1 }) : this.#path;
+    return this.#fetchStream(path, { method: "PATCH", body, signal });
   }
 
   /** Each URL has the next sequence number, so that a delayed call cannot undo a later one.
    * @param {StreamReply} stream @param {Record<string, unknown>} parameters */
   buildLocateUrl(stream, parameters) {
     const path = `${this.#path}/media/${stream.playback_index}`;
-    return buildUrl(path, { ...parameters, sequence: ++this.#sequence });
+    return buildUrl(path, { ...parameters, sequence: ++this.#sequence, with_media: 1 });
   }
 
   /** @param {object | undefined} report */
   async sendHeartbeat(report) {
-    if (this.#path) await fetchJson(`${this.#path}/heartbeat`, { method: "POST", body: report });
+    if (!this.#path) return;
+    await fetchJson(`${this.#path}/heartbeat`, { method: "POST", body: report, route: this.route });
   }
 
   /** Never rejects: a controller that misses the call reclaims the stream.
@@ -67,6 +75,22 @@ export class StreamClient {
     const path = this.#path;
     this.#path = "";
     if (!path) return;
-    await fetchJson(path, { method: "DELETE", body: report, keepalive: true }).catch(() => {});
+    const options = { method: "DELETE", body: report, keepalive: true, route: this.route };
+    await fetchJson(path, options).catch(() => {});
+  }
+
+  /**
+   * The caller must read or close the reply's `media`.
+   * @param {string} path @param {import("./controllers.js").CallOptions} options
+   * @returns {Promise<StreamReply>}
+   */
+  #fetchStream(path, options) {
+    const connection = new AbortController();
+    const signal = AbortSignal.any([connection.signal, options.signal ?? connection.signal]);
+    return fetchWithRetries(path, { ...options, signal, route: this.route }, async (response) => {
+      if (!hasMedia(response)) return response.json();
+      const media = { response, connection, arrivalTime: performance.now() };
+      return { ...JSON.parse(response.headers.get("Wavelength-Stream") ?? ""), media };
+    });
   }
 }

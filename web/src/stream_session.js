@@ -155,6 +155,7 @@ export class StreamSession {
     if (client !== this.#client) this.#client.releaseStream(this.report.takeTotals());
     this.#client = client;
     if (this.#targetSeconds === seconds) this.#replacePlayback(stream, seconds);
+    else stream.media?.connection.abort();
   }
 
   async #startOperation() {
@@ -176,7 +177,6 @@ export class StreamSession {
   /** @param {AbortSignal} signal */
   async #applyRequestedState(signal) {
     const seconds = this.#targetSeconds;
-    if (seconds !== undefined || !this.isPaused) this.playback?.download.preconnectToRelay();
     if (seconds !== undefined) {
       const sendSeek = () => this.#client.updateStream({ position_s: seconds }, signal);
       const shouldRetry = (/** @type {unknown} */ error) => isTransient((this.retryError = error));
@@ -202,6 +202,7 @@ export class StreamSession {
       title: this.#options.title,
       targetSeconds,
       audioTrackIndex: this.#audioTrackIndex,
+      route: this.#client.route,
       buildLocateUrl: (parameters) => this.#client.buildLocateUrl(stream, parameters),
       handleTimeline: this.#options.handleTimeline,
       handleRetry: (error) => (this.retryError = error),

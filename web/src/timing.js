@@ -1,5 +1,7 @@
 // Delays and retries.
 
+import { ApiError } from "./api.js";
+
 const MAX_RETRY_DELAY_MS = 1000;
 const POLL_INTERVAL_MS = 20;
 
@@ -23,9 +25,19 @@ export async function waitUntil(condition, signal) {
   while (!condition()) await sleepFor(POLL_INTERVAL_MS, signal);
 }
 
-/** The delay before the retry that follows one after `delayMs`. @param {number} delayMs */
+/** The bound of the delay that follows one with the bound `delayMs`. @param {number} delayMs */
 export function increaseRetryDelay(delayMs) {
   return Math.min(2 * delayMs + 50, MAX_RETRY_DELAY_MS);
+}
+
+/**
+ * Waits for the Retry-After of `error` and a random time of up to `maxJitterMs`. That bound is at
+ * least Retry-After, so that clients that were refused together do not return together.
+ * @param {unknown} error @param {number} maxJitterMs @param {AbortSignal} signal
+ */
+export function sleepBeforeRetry(error, maxJitterMs, signal) {
+  const minDelayMs = error instanceof ApiError ? error.retryAfterMs : 0;
+  return sleepFor(minDelayMs + Math.random() * Math.max(maxJitterMs, minDelayMs), signal);
 }
 
 /**
@@ -40,7 +52,7 @@ export async function retryOperation(operation, shouldRetry, signal) {
       return await operation();
     } catch (error) {
       if (signal.aborted || !shouldRetry(error)) throw error;
-      await sleepFor(delayMs, signal).catch(() => Promise.reject(error));
+      await sleepBeforeRetry(error, delayMs, signal).catch(() => Promise.reject(error));
     }
   }
 }

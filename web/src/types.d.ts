@@ -42,12 +42,27 @@ interface Title extends TitleSummary {
 /** A time in seconds and a byte offset. */
 type SchedulePoint = [number, number];
 
+/** `holdMs` is how long a healthy server may hold the request. */
+type RequestOptions = RequestInit & { signal: AbortSignal; holdMs?: number };
+
+/** A relay's media response whose body is unread. */
+interface MediaResponse {
+  response: Response;
+  /** Closes the connection. */
+  connection: AbortController;
+  /** A time of performance.now(). */
+  arrivalTime: number;
+}
+
 interface StreamReply {
   id: string;
   state: string;
   wait_s: number;
   media_url: string;
   relay_media_url?: string;
+  backup_relay_url?: string;
+  /** Set by the page if the reply has come with the media. */
+  media?: MediaResponse;
   playback_index: number;
   title_version: string;
   position_s: number;

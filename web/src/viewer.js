@@ -4,6 +4,7 @@ import { getTitlePath } from "./api.js";
 import { discoverControllers, fetchJson } from "./controllers.js";
 import { getElement, getFragmentParameters, startRouter, takeSessionParameter } from "./dom.js";
 import { PlayerView } from "./player_view.js";
+import { discoverRelays } from "./relays.js";
 import { startTitleSearch } from "./title_search.js";
 import { explainError } from "./viewer_messages.js";
 
@@ -45,6 +46,7 @@ async function showView(signal) {
     ]);
     signal.throwIfAborted();
     if (ignoresRegion) identity.region = undefined;
+    discoverRelays(identity.region, signal);
     getElement("h2", "title-name").textContent = title.name || title.id;
     getElement("p", "title-description").textContent = title.description;
     new PlayerView(title, identity, signal);
