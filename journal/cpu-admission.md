@@ -8,7 +8,7 @@ while other work used 5 to 20 of its cores.
 ## The signal
 
 A node reports one number with each acknowledgement. Above `max_cpu_load`, the planner closes the
-node's egress to admissions for 1.5 s, as it does for a link that other streams wait for. The loop is
+node's egress to admissions, at first for 1.5 s. The loop is
 stable without tuning, because a starting stream costs several times as much as a steady one: the
 load falls as soon as admissions stop. Refused requests are not queued, since a queue would start
 them all at once.
@@ -28,6 +28,31 @@ time on a machine that is healthy. Utilization has neither fault.
 
 No signal distinguishes a small cluster on a busy machine from a large one that saturates it. The
 stream count does, so a shard with fewer than 2,000 streams ignores the load.
+
+## Refusals beside idle CPUs
+
+In a full-size run, 15,259 plays got `no_cpu_time` on 3-core hosts that were 40% idle, with 14 to 41% steal. Reading the code showed four faults beside
+the choice of relays. Their shares of those refusals were not measured. The figures are computed from the formulas, and unit tests check the new behavior.
+
+| Fault | Before | Now |
+|---|---|---|
+| The machine's utilization was one less the idle share of the elapsed time, so steal counted as load. It is now the busy share of the time that the CPUs ran or idled | 40% busy, 41% stolen and 19% idle gave 0.81 | 0.68. Without idle time it is still 1 |
+| One average over 0.5 s. It is now the lesser of that and one over 1.5 s | A burst closed a half busy node after 0.46 s | After 1.4 s, and an idle node after 2.4 s |
+| A closure lasted 1.5 s past the last high report | From saturation to a load of 0.6, 1.85 s | 0.35 s, and the next report |
+| A backup could not enlarge the spare of a closed node | Two busy origins of a title's three refused its plays | They are backups. A backup takes no CPU time until a failover |
+
+The risk was that a slower signal lets a ramp overshoot. `bench` with 70 plays a second of 3 Mb/s titles saturates 4 cores: `byte_scale` 1, TLS, no delay,
+`measure_capacity = false`, `min_streams_for_cpu_limit = 200`, an `-O1` build, and a host with steal and compilers at the lowest priority. The runs alternated.
+
+| Version | Admitted of about 3,500 | Fewest playing in the second half | Stalls |
+|---|---|---|---|
+| Before | 1,928; 1,965 | 1,426; 1,209 | 0; 0 |
+| All four changes | 2,216; 2,095 | 1,592; 1,583 | 0; 0 |
+
+Four runs with 200 plays a second at `byte_scale` 1/16 had no stall either, but the load generator's handshakes limited them.
+
+Still open: a worker's utilization counts the time stolen from it as idle, so one saturated worker on a host with idle cores and over 20% steal does not close its node.
+A relay's handshakes for plays count as load if they last for seconds, although shedding them would free that time.
 
 ## Recovery
 

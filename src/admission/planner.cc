@@ -587,11 +587,12 @@ void Planner::CloseLink(ResourceId link, LedgerTime now, ClosureReason reason) {
 
 void Planner::RecordCpuLoad(NodeIndex node, double load, LedgerTime now) {
   Components& state = components_->AdvanceTo(now);
-  if (load <= state.ledger.config().max_cpu_load ||
-      std::ssize(state.streams.entries()) < state.ledger.config().min_streams_for_cpu_limit) {
-    return;
+  const ResourceId egress{node, ResourceKind::kEgress};
+  if (load > state.ledger.config().max_cpu_load &&
+      std::ssize(state.streams.entries()) >= state.ledger.config().min_streams_for_cpu_limit) {
+    return state.ledger.CloseToAdmissions(egress, ClosureReason::kCpuLoad);
   }
-  state.ledger.CloseToAdmissions({node, ResourceKind::kEgress}, ClosureReason::kCpuLoad);
+  state.ledger.GetResource(egress).budget.EndClosure(ClosureReason::kCpuLoad);
 }
 
 ResourceUsage Planner::GetUsage(ResourceId resource, LedgerTime now) {

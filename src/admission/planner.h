@@ -160,7 +160,7 @@ class Planner {
   void CloseLink(ResourceId link, LedgerTime now, ClosureReason reason);
 
   // Takes a node's pb::NodeMessage::cpu_load. Above max_cpu_load, the node gets no new
-  // streams for about a second, and requests that need it are refused with kNoCpuTime.
+  // streams until it reports less, and requests that need it are refused with kNoCpuTime.
   void RecordCpuLoad(NodeIndex node, double load, LedgerTime now);
 
  private:

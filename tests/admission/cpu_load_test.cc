@@ -41,9 +41,32 @@ TEST_F(CpuLoadTest, RefusesPlaysButNotSeeksUntilTheLoadFalls) {
   EXPECT_TRUE(
       std::holds_alternative<StreamChange>(network_.planner.SeekStream(1, 60s, network_.now)));
 
-  network_.RunFor(2s);
   RecordLoad(0, 0.3);
   EXPECT_EQ(PlayStreams(1), std::nullopt);
+}
+
+TEST(CpuLoadBackupTest, OneOriginAndOneRelayWithCpuTimeCarryProtectedPlays) {
+  TestNetwork network({.admission = {.max_cache_fraction = 0, .min_streams_for_cpu_limit = 0}});
+  for (const NodeIndex node :
+       {NodeIndex{0}, NodeIndex{1}, network.GetRelay(0), network.GetRelay(1)}) {
+    network.planner.RecordCpuLoad(node, 1, network.now);
+  }
+  for (int index = 0; index < 50; ++index) {
+    const PlanOutcome outcome = network.PlayTitle(0, network.MakeRequest());
+    ASSERT_TRUE(std::holds_alternative<StreamChange>(outcome));
+    const StreamSummary summary =
+        network.planner.SummarizeStream(std::get<StreamChange>(outcome).stream_id);
+    EXPECT_EQ(summary.path->origin, 2);
+    EXPECT_EQ(summary.path->relay, network.GetRelay(2));
+    EXPECT_TRUE(summary.is_protected);
+  }
+}
+
+TEST(CpuLoadBackupTest, ALackOfCpuTimeDoesNotHideAnotherClosureOfABackup) {
+  TestNetwork network({.admission = {.min_streams_for_cpu_limit = 0}, .relay_count = 2});
+  network.planner.RecordCpuLoad(network.GetRelay(0), 1, network.now);
+  network.planner.CloseLink({network.GetRelay(0)}, network.now, ClosureReason::kLateDelivery);
+  EXPECT_TRUE(std::holds_alternative<Refusal>(network.PlayTitle(0, network.MakeRequest())));
 }
 
 TEST_F(CpuLoadTest, IgnoresTheLoadInAShardWithFewStreams) {

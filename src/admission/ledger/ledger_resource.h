@@ -54,6 +54,7 @@ struct ResourceBudget {
   bool IsClosedFor(ClosureReason reason, LedgerTime now) const {
     return now < closure_end_times[static_cast<size_t>(reason)];
   }
+  void EndClosure(ClosureReason reason) { closure_end_times[static_cast<size_t>(reason)] = {}; }
   // The load up to which a change may raise the resource when it enters the log.
   LoadUnits GetAvailableRate() const { return std::max(measured - withheld, 0); }
 
@@ -69,7 +70,7 @@ struct ResourceBudget {
   StoppedFill stopped_fill;
   BurstBacklog burst_backlog;  // As of the last burst.
 
-  LedgerTime closed_until{};  // The latest of closure_end_times.
+  LedgerTime closed_until{};  // No earlier than any of closure_end_times.
   // The arrival of the oldest request that is queued for this link. Later ones must wait.
   LedgerTime first_arrival_time = LedgerTime::max();
   // Until then, the limit has fallen too recently for an upgrade.

@@ -3,6 +3,18 @@
 #include "admission/placement/recovery_headroom.h"
 
 namespace wavelength {
+namespace {
+
+// A backup takes no CPU time until a failover, which may use the margin above max_cpu_load.
+bool IsClosedToBackups(const ResourceBudget& budget, const PlacementRules& rules, LedgerTime now) {
+  const std::optional<ClosureReason> closure = FindClosure(budget, rules, now);
+  if (closure != ClosureReason::kCpuLoad) return closure.has_value();
+  ResourceBudget reopened_budget = budget;
+  reopened_budget.EndClosure(ClosureReason::kCpuLoad);
+  return FindClosure(reopened_budget, rules, now).has_value();
+}
+
+}  // namespace
 
 std::optional<ClosureReason> FindClosure(const ResourceBudget& budget, const PlacementRules& rules,
                                          LedgerTime now) {
@@ -197,7 +209,7 @@ PlacementFailure CapacityCheck::CheckBackup(const Claim& claim) {
     return std::nullopt;
   }
   // On a closed resource, a new stream's backup may share the spare but not enlarge it.
-  const bool is_closed = FindClosure(resource.budget, rules_, ledger_.now()).has_value();
+  const bool is_closed = IsClosedToBackups(resource.budget, rules_, ledger_.now());
   const bool has_primary = claim.load == LoadKind::kRefetch;
   const LoadUnits peak = bounds_[claim.load] + (has_primary ? bounds_[LoadKind::kFetch] : 0);
   if (!is_closed && FitsUpperBounds(resource, peak)) return std::nullopt;

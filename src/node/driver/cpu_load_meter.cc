@@ -10,12 +10,16 @@
 
 #include "base/file.h"
 #include "base/number_text.h"
+#include "protocol/timing.h"
 
 namespace wavelength {
 namespace {
 
 constexpr Duration kMinSampleInterval = 250ms;
-constexpr Duration kAveragingTimeConstant = 500ms;
+constexpr Duration kShortTimeConstant = 2 * kMinSampleInterval;
+// A node that goes from idle to saturated passes the default max_cpu_load of 0.8 after ln(5) = 1.61
+// time constants. That must not exceed the video that its playing viewers hold.
+constexpr Duration kLongTimeConstant = kAmpleBufferTime * 3 / 5;
 
 double DivideDurations(Duration dividend, Duration divisor) {
   return ToSeconds(dividend) / ToSeconds(divisor);
@@ -23,23 +27,37 @@ double DivideDurations(Duration dividend, Duration divisor) {
 
 }  // namespace
 
-std::optional<Duration> ParseSpareCpuTime(const std::string& statistics, const cpu_set_t& cpus) {
+double CpuTicks::ComputeUtilizationSince(const CpuTicks& former) const {
+  const int64_t busy_increase = busy_count - former.busy_count;
+  const int64_t total_increase = busy_increase + spare_count - former.spare_count;
+  // Some sandboxes report only zeros.
+  if (total_increase <= 0) return 0;
+  return static_cast<double>(busy_increase) / static_cast<double>(total_increase);
+}
+
+CpuTicks ParseCpuTicks(const std::string& statistics, const cpu_set_t& cpus) {
   std::istringstream input(statistics);
-  int64_t tick_count = 0;
-  int64_t cpu_count = 0;
+  CpuTicks ticks;
   for (std::string label; input >> label && label.starts_with("cpu");) {
-    std::array<int64_t, 5> columns{};
+    std::array<int64_t, 7> columns{};
     for (int64_t& column : columns) input >> column;
     input.ignore(std::numeric_limits<std::streamsize>::max(), '\n');
     const auto index = ParseNumber<size_t>(label.substr(3));
     if (!index || !CPU_ISSET(*index, &cpus)) continue;
-    const auto [user, nice, system, idle, io_wait] = columns;
-    tick_count += nice + idle + io_wait;
-    ++cpu_count;
+    const auto [user, nice, system, idle, io_wait, interrupt, soft_interrupt] = columns;
+    ticks.busy_count += user + system + interrupt + soft_interrupt;
+    ticks.spare_count += nice + idle + io_wait;
   }
-  // Some sandboxes report only zeros.
-  if (tick_count == 0) return std::nullopt;
-  return Duration(1s) / sysconf(_SC_CLK_TCK) * tick_count / cpu_count;
+  return ticks;
+}
+
+void CpuLoadFilter::AddSample(double utilization, Duration elapsed) {
+  const auto update_average = [&](double& average, Duration time_constant) {
+    average = std::lerp(std::clamp(utilization, 0.0, 1.0), average,
+                        std::exp(-DivideDurations(elapsed, time_constant)));
+  };
+  update_average(long_average_, kLongTimeConstant);
+  update_average(short_average_, kShortTimeConstant);
 }
 
 void CpuLoadMeter::AddCallingThread() {
@@ -50,13 +68,12 @@ void CpuLoadMeter::AddCallingThread() {
 double CpuLoadMeter::MeasureLoad(Instant now) {
   const std::lock_guard lock(mutex_);
   const Duration elapsed = now - sample_time_;
-  if (elapsed < kMinSampleInterval) return load_;
+  if (elapsed < kMinSampleInterval) return filter_.GetLoad();
   sample_time_ = now;
-  double sample = SampleMachineUtilization(elapsed);
+  double sample = SampleMachineUtilization();
   for (Worker& worker : workers_) sample = std::max(sample, worker.SampleUtilization(elapsed));
-  load_ = std::lerp(std::clamp(sample, 0.0, 1.0), load_,
-                    std::exp(-DivideDurations(elapsed, kAveragingTimeConstant)));
-  return load_;
+  filter_.AddSample(sample, elapsed);
+  return filter_.GetLoad();
 }
 
 double CpuLoadMeter::Worker::SampleUtilization(Duration elapsed) {
@@ -75,13 +92,14 @@ double CpuLoadMeter::Worker::SampleUtilization(Duration elapsed) {
   return available > 0s ? DivideDurations(running, available) : 1;
 }
 
-double CpuLoadMeter::SampleMachineUtilization(Duration elapsed) {
+double CpuLoadMeter::SampleMachineUtilization() {
   const Result<std::string> statistics = ReadFile("/proc/stat");
+  if (!statistics) return 0;
   cpu_set_t cpus{};
   sched_getaffinity(0, sizeof(cpus), &cpus);
-  const std::optional<Duration> former =
-      std::exchange(spare_time_, statistics ? ParseSpareCpuTime(*statistics, cpus) : std::nullopt);
-  return former && spare_time_ ? 1 - DivideDurations(*spare_time_ - *former, elapsed) : 0;
+  const CpuTicks ticks = ParseCpuTicks(*statistics, cpus);
+  const std::optional<CpuTicks> former = std::exchange(machine_ticks_, ticks);
+  return former ? ticks.ComputeUtilizationSince(*former) : 0;
 }
 
 }  // namespace wavelength

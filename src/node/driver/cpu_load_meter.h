@@ -2,6 +2,7 @@
 
 #include <sched.h>
 
+#include <algorithm>
 #include <filesystem>
 #include <mutex>
 #include <optional>
@@ -12,9 +13,31 @@
 
 namespace wavelength {
 
-// The mean time since boot that the CPUs in `cpus` were idle or ran programs with a positive nice
-// value. `statistics` is the text of /proc/stat. Absent if it lists none of them.
-std::optional<Duration> ParseSpareCpuTime(const std::string& statistics, const cpu_set_t& cpus);
+// Times since boot, in the kernel's ticks. Neither includes the time that a hypervisor has stolen.
+struct CpuTicks {
+  // The busy fraction of the time that the CPUs have had since `former`; 0 if they have had none.
+  double ComputeUtilizationSince(const CpuTicks& former) const;
+
+  int64_t busy_count = 0;
+  int64_t spare_count = 0;  // Idle, or running programs with a positive nice value.
+};
+
+// Sums the CPUs in `cpus`. `statistics` is the text of /proc/stat.
+CpuTicks ParseCpuTicks(const std::string& statistics, const cpu_set_t& cpus);
+
+// Turns samples of a utilization into a load that rises slowly and falls fast: the lesser of a long
+// and a short moving average. So a burst of TLS handshakes, which leaves no lasting work, refuses
+// no play, and a node reopens as soon as it has CPU time again.
+class CpuLoadFilter {
+ public:
+  // `utilization` is the mean over the last `elapsed`.
+  void AddSample(double utilization, Duration elapsed);
+  double GetLoad() const { return std::min(long_average_, short_average_); }
+
+ private:
+  double long_average_ = 0;
+  double short_average_ = 0;
+};
 
 // Measures a node's CPU load: the greater of the utilization of its busiest worker thread and that
 // of the CPUs on which the process may run. The second matters if other processes share those CPUs;
@@ -24,7 +47,7 @@ class CpuLoadMeter {
   // Registers a worker thread.
   void AddCallingThread();
 
-  // From 0 to 1, averaged over about the last second. Cheap if called often.
+  // From 0 to 1; see CpuLoadFilter. Cheap if called often.
   double MeasureLoad(Instant now);
 
  private:
@@ -37,13 +60,13 @@ class CpuLoadMeter {
     Duration waiting_time{};  // For a CPU.
   };
 
-  double SampleMachineUtilization(Duration elapsed);
+  double SampleMachineUtilization();
 
   std::mutex mutex_;
   std::vector<Worker> workers_;
-  std::optional<Duration> spare_time_;
+  std::optional<CpuTicks> machine_ticks_;
   Instant sample_time_ = ReadClock();
-  double load_ = 0;
+  CpuLoadFilter filter_;
 };
 
 }  // namespace wavelength
