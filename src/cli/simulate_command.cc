@@ -1,5 +1,6 @@
 #include <thread>
 
+#include "base/logging.h"
 #include "base/standard_streams.h"
 #include "cli/cluster_options.h"
 #include "cli/command.h"
@@ -16,6 +17,7 @@ struct SimulateArguments {
   std::optional<uint64_t> seed;
   std::optional<FaultProfile> profile;
   std::optional<NetworkProfile> network;
+  bool measures_with_media = false;
   bool prints_trace = false;
   bool prints_json = false;
   SeedSweep sweep{.thread_count = std::thread::hardware_concurrency()};
@@ -38,6 +40,7 @@ void PrintResult(uint64_t seed, const Result<SimulationResult>& result, bool is_
 }
 
 Status ExecuteSimulate(const SimulateArguments& arguments) {
+  ConfigureLogging("simulate");
   std::optional<Scenario> scenario;
   if (!arguments.scenario_file.empty()) {
     WL_ASSIGN_OR_RETURN(scenario, LoadScenario(arguments.scenario_file));
@@ -46,8 +49,10 @@ Status ExecuteSimulate(const SimulateArguments& arguments) {
   sweep.first_seed = arguments.seed.value_or(scenario ? scenario->seed : 1);
   if (arguments.prints_trace) sweep.trace = stdout;
   sweep.make_plan = [&](uint64_t seed) {
-    if (!scenario) return DrawSimulationPlan(seed, arguments.profile, arguments.network);
-    SimulationPlan plan{*scenario};
+    SimulationPlan plan = scenario ? SimulationPlan{*scenario}
+                                   : DrawSimulationPlan(seed, arguments.profile, arguments.network);
+    plan.scenario.measure_with_media |= arguments.measures_with_media;
+    if (!scenario) return plan;
     plan.scenario.seed = seed;
     plan.scenario.network = arguments.network.value_or(scenario->network);
     return plan;
@@ -94,6 +99,8 @@ CommandAction ConfigureSimulate(CLI::App& command) {
       ->check(CLI::IsMember(profiles))
       ->excludes(scenario);
   AddNetworkOption(command, arguments->network, "the scenario's, or the seed chooses");
+  command.add_flag("--measure-with-media", arguments->measures_with_media,
+                   "Set measure_with_media in every scenario");
   command.add_option("--threads", arguments->sweep.thread_count, "Seeds that run in parallel")
       ->check(CLI::Range(1, 1024));
   CLI::Option* trace = command

@@ -62,7 +62,8 @@ struct NetworkLayout {
 
   bool operator==(const NetworkLayout&) const = default;
 
-  bool is_measured = false;  // ClusterConfig::measure_capacity.
+  bool is_measured = false;  // By probes.
+  bool is_measured_with_media = false;
   double byte_scale = 1;
   std::vector<Origin> origins;
   std::vector<Region> regions;  // Without those that have no relay.

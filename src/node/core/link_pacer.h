@@ -12,19 +12,27 @@ namespace wavelength {
 // the workers of a node can share it.
 class LinkPacer {
  public:
-  // The transmission time of the bytes that may be queued for the link.
+  // The transmission time of the bytes that may be queued for the link, unless SetMaxBurst lowers
+  // it.
   static constexpr Duration kMaxBurst = 25ms;
 
   explicit LinkPacer(Rate rate) { SetRate(rate); }
 
   void SetRate(Rate rate) { rate_.store(std::max(rate, 1_kbps), std::memory_order_relaxed); }
 
+  // Call before another thread uses the pacer.
+  void SetMaxBurst(Duration time) { max_burst_ = time; }
+  Duration max_burst() const { return max_burst_; }
+
   Rate GetRate() const { return rate_.load(std::memory_order_relaxed); }
 
-  bool IsReady(Instant now) const { return GetIdleTime() <= now + kMaxBurst; }
+  bool IsReady(Instant now) const { return IsIdleBy(now + max_burst_); }
+  bool IsIdleBy(Instant time) const { return GetIdleTime() <= time; }
 
   // When a caller that found the pacer not ready should continue, to keep the link busy.
-  Instant GetResumeTime() const { return GetIdleTime() - kMaxBurst / 2; }
+  Instant GetResumeTime() const {
+    return GetIdleTime() - std::max(max_burst_ / 2, std::min(max_burst_ - 1ms, kMaxWakeupDelay));
+  }
 
   Bytes GetConsumedSize() const { return Bytes(consumed_size_.load(std::memory_order_relaxed)); }
 
@@ -38,8 +46,12 @@ class LinkPacer {
   }
 
  private:
+  // A worker's timer has a resolution of 1 ms, and its wakeup can take longer.
+  static constexpr Duration kMaxWakeupDelay = 3ms;
+
   Instant GetIdleTime() const { return idle_time_.load(std::memory_order_relaxed); }
 
+  Duration max_burst_ = kMaxBurst;
   std::atomic<Rate> rate_;
   std::atomic<int64_t> consumed_size_ = 0;
   std::atomic<Instant> idle_time_{};  // When the link has transmitted all consumed bytes.

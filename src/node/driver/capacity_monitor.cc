@@ -9,6 +9,7 @@
 #include "capacity/link_estimator.h"
 #include "capacity/link_rates.h"
 #include "net/event_loop.h"
+#include "node/driver/media_capacity_monitor.h"
 #include "node/driver/probe/delay_probe.h"
 #include "node/driver/probe/path_probe_runner.h"
 #include "node/driver/probe/probe_server.h"
@@ -271,6 +272,8 @@ Result<std::unique_ptr<CapacityMonitor>> CapacityMonitor::Start(const ClusterCon
     listener(MakeConfiguredCapacity(options.egress, options.ingress));
     return std::make_unique<PassiveMonitor>();
   }
+  if (config.measure_with_media)
+    return StartMediaCapacityMonitor(options, config.byte_scale, std::move(listener));
   auto monitor = std::make_unique<ProbingMonitor>(options, config.byte_scale, std::move(listener));
   WL_RETURN_IF_ERROR(monitor->StartProbing(options));
   return monitor;

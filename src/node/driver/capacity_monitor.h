@@ -5,6 +5,7 @@
 
 #include "base/cluster_config.h"
 #include "net/authentication.h"
+#include "node/core/batch_clock.h"
 #include "node/core/delivery_meter.h"
 #include "node/core/link_pacer.h"
 #include "node/driver/probe/capacity_forwarder.h"
@@ -28,6 +29,8 @@ struct CapacityMonitorOptions {
   std::function<void(pb::NodeMessage)> send_evidence;
   ForwardingCallbacks forwarding;
   PeerFilter may_probe;  // May be empty. Must be thread-safe.
+  pb::NodeHello hello;
+  BatchClock* batch_clock = nullptr;  // Null for an origin. It must outlive the monitor.
 };
 
 // Measures a node's links on a thread of its own, and serves the probes of other nodes.
@@ -43,6 +46,7 @@ class CapacityMonitor {
                                                         Listener listener);
   virtual ~CapacityMonitor() = default;
 
+  virtual void HandleCommand(const pb::NodeCommand& /*command*/) {}
   // The rates that probes should confirm. Cheap.
   virtual void SetDemand(Rate egress, Rate ingress) = 0;
   // The union of the shards' peer lists.

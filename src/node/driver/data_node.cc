@@ -55,6 +55,8 @@ Result<std::unique_ptr<DataNode>> DataNode::Create(const ClusterConfig& cluster,
       }};
   monitor_options.credentials.get_key_path_suffix =
       std::bind_front(&DataNode::GetProbeKeyPathSuffix, node.get());
+  monitor_options.hello = options.hello;
+  monitor_options.batch_clock = options.batch_clock;
   monitor_options.may_probe = std::bind_front(&PeerAuthorizer::MayProbe, &node->peer_authorizer_);
   monitor_options.forwarding = {
       std::bind_front(&ControllerLink::GetUnreportedCapacity, &node->link_),
@@ -99,6 +101,7 @@ Status DataNode::Start(HttpRouter router, std::function<void(MetricRegistry&)> u
       handle_leader_(controller);
       peer_authorizer_.HandleCommand(*command);
       UpdateShardState(*command);
+      monitor_->HandleCommand(*command);
       link_.SetCpuLoad(load_meter_.MeasureLoad(ReadClock()));
       handle_command(command);
     });

@@ -26,6 +26,7 @@ struct DataNodeOptions {
   LinkPacer* egress_pacer = nullptr;
   LinkPacer* ingress_pacer = nullptr;       // Null for an origin.
   DeliveryMeter* delivery_meter = nullptr;  // Null for an origin. It must outlive the node.
+  BatchClock* batch_clock = nullptr;        // Likewise.
   // The node is overcommitted, and its leader hears of it only through peers. Must be thread-safe.
   std::function<void()> handle_isolation = [] {};
   std::function<Bytes()> get_used_buffer_size = [] { return 0_B; };  // Must be thread-safe.

@@ -9,11 +9,10 @@
 #include <vector>
 
 #include "capacity/backlog_detector.h"
+#include "node/core/capacity/capacity_effects.h"
 #include "node/driver/tcp_statistics.h"
 
 namespace wavelength {
-
-enum class LinkDirection { kEgress, kIngress };
 
 // Counts the bytes that a set of TCP connections deliver in one direction, from the kernel's
 // statistics, so that the threads that own the connections do no accounting. Thread-safe.

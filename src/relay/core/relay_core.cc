@@ -9,7 +9,7 @@ RelayCore::RelayCore(const RelayCoreOptions& options, RelayResources& resources,
     : options_(options),
       resources_(resources),
       effects_(effects),
-      steps_(streams_, options.seed),
+      steps_(streams_, resources.batch_clock(), options.seed),
       sender_(streams_, resources, effects, counters_),
       fetcher_(streams_, resources, effects, counters_) {}
 

@@ -6,6 +6,7 @@
 #include <unordered_map>
 
 #include "base/units.h"
+#include "node/core/batch_clock.h"
 #include "node/core/controller_session.h"
 #include "node/core/delivery_meter.h"
 #include "node/core/link_pacer.h"
@@ -45,6 +46,7 @@ class RelayResources {
   BlockAllocator& allocator() { return allocator_; }
   LinkPacer& ingress_pacer() { return ingress_pacer_; }
   LinkPacer& egress_pacer() { return egress_pacer_; }
+  BatchClock& batch_clock() { return batch_clock_; }
   LeadPacer& lead_pacer() { return lead_pacer_; }
   DeliveryMeter& delivery_meter() { return delivery_meter_; }
   // The largest read from an origin, and the largest write to a viewer.
@@ -65,6 +67,7 @@ class RelayResources {
   BlockAllocator allocator_;
   LinkPacer ingress_pacer_;
   LinkPacer egress_pacer_;
+  BatchClock batch_clock_;
   LeadPacer lead_pacer_{ingress_pacer_, egress_pacer_};
   DeliveryMeter delivery_meter_;
   std::atomic<Instant> isolation_end_{Instant::min()};

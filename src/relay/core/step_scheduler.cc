@@ -4,6 +4,7 @@
 #include <functional>
 #include <numeric>
 
+#include "capacity/media/batch_cycle.h"
 #include "protocol/guard_margin.h"
 #include "protocol/timing.h"
 
@@ -59,6 +60,18 @@ void StepScheduler::ReleasePhase(RelayStream& stream) {
   --stream_counts_[stream.queue_state().step_phase];
 }
 
+Duration StepScheduler::ComputeStepOffset(int phase, Duration interval) const {
+  constexpr int kPhasesPerCycle = kBatchCycle / kTick;
+  static_assert(kTick * kPhasesPerCycle == kBatchCycle && kPhaseCount % kPhasesPerCycle == 0);
+  const std::optional<BatchClock::Timing> timing = batch_clock_.GetTiming();
+  if (!timing || interval < kBatchCycle) return tick_offset_ + kTick * phase;
+  const Duration even_delay = tick_offset_ + kTick * (phase % kPhasesPerCycle);
+  const Duration step_time = timing->cycle_origin.time_since_epoch() +
+                             kBatchCycle * (phase / kPhasesPerCycle) +
+                             even_delay * timing->spread.count() / kBatchCycle.count();
+  return interval - step_time % interval;
+}
+
 void StepScheduler::ScheduleNextStep(RelayStream& stream, Instant now) {
   const Duration guard_time = GetRemainingGuardTime(stream, now);
   int tick_count = guard_time >= kMinGuardTimeForLongestInterval ? kPhaseCount : kPhaseCount / 2;
@@ -74,7 +87,7 @@ void StepScheduler::ScheduleNextStep(RelayStream& stream, Instant now) {
   RelayStream::QueueState& state = stream.queue_state();
   const Duration interval = kTick * tick_count;
   const Instant time =
-      now - (now.time_since_epoch() + tick_offset_ + kTick * state.step_phase) % interval +
+      now - (now.time_since_epoch() + ComputeStepOffset(state.step_phase, interval)) % interval +
       interval;
   if (std::exchange(state.step_time, time) != time) queue_.Push(time, stream.id());
   state.extra_step_time = time - interval + kMaxWriteDelay;

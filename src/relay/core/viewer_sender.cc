@@ -44,7 +44,12 @@ Instant ViewerSender::Flush(Instant now) {
     RelayStream* stream = queue_.Pop();
     if (!stream) continue;
     counters_.late_write_count += is_late;
-    WriteNextRange(*stream, resources_.max_transfer_size(), now);
+    // A write that outlasts the pacer's burst would wait in the link's queue, which has no order.
+    const Bytes burst_size =
+        resources_.batch_clock().GetTiming()
+            ? std::max(pacer.GetRate() * pacer.max_burst(), resources_.allocator().block_size())
+            : resources_.max_transfer_size();
+    WriteNextRange(*stream, std::min(resources_.max_transfer_size(), burst_size), now);
   }
   return Instant::max();
 }

@@ -61,6 +61,7 @@ Status RelayServer::CreateNode(const ClusterConfig& cluster, const RelayConfig& 
                           .egress_pacer = &resources_.egress_pacer(),
                           .ingress_pacer = &resources_.ingress_pacer(),
                           .delivery_meter = &resources_.delivery_meter()};
+  options.batch_clock = &resources_.batch_clock();
   options.get_used_buffer_size = [this] { return resources_.allocator().GetAllocatedSize(); };
   options.handle_isolation = [this] { resources_.RecordIsolation(ReadClock()); };
   options.handle_leader = [this](const auto& leader) { gateway_->HandleLeaderCommand(leader); };

@@ -35,9 +35,10 @@ pb::NodeHello CompleteHello(const ClusterConfig& cluster, pb::NodeHello hello) {
 DataNodeProcess::DataNodeProcess(SimulatedWorld& world, SimulatedHost& host, pb::NodeHello hello,
                                  std::optional<uint32_t> shard, const std::vector<Rate>& wire_rates)
     : SimulatedProcess(world, host),
+      hello_(CompleteHello(world.cluster, std::move(hello))),
       estimators_(CreateEstimators(wire_rates, world.cluster.byte_scale)),
       capacity_(DescribeCapacity(estimators_, 1)),
-      session_(CompleteHello(world.cluster, std::move(hello)), capacity_,
+      session_(hello_, capacity_,
                [this](SocketId socket, const pb::NodeMessage& message) { Send(socket, message); }),
       path_probe_(world, host, [this](const pb::PathProbeReport& report) {
         pb::NodeMessage message;
@@ -47,6 +48,11 @@ DataNodeProcess::DataNodeProcess(SimulatedWorld& world, SimulatedHost& host, pb:
   for (const ControllerConfig& controller : world.cluster.controllers) {
     if (controller.shard == shard.value_or(controller.shard)) ConnectToController(controller);
   }
+}
+
+void DataNodeProcess::StartMeasurement(NodePacing pacing) {
+  if (world().cluster.measure_with_media)
+    capacity_driver_.emplace(world(), host(), hello_, pacing, session_);
 }
 
 void DataNodeProcess::HandleMessage(SocketId socket, const SimulatedMessage& message) {
@@ -60,6 +66,7 @@ void DataNodeProcess::HandleMessage(SocketId socket, const SimulatedMessage& mes
   const auto* command = std::get_if<pb::NodeCommand>(&message);
   if (command != nullptr && session_.AcceptCommand(socket, *command, now())) {
     HandleLeaderCommand(controllers_.at(socket)->name);
+    if (capacity_driver_) capacity_driver_->HandleCommand(*command);
     UpdateDemand(*command);
     if (command->has_peer_list()) path_probe_.SetPeers(command->shard(), command->peer_list());
     if (command->has_path_probe())
@@ -87,6 +94,8 @@ void DataNodeProcess::ConnectToController(const ControllerConfig& controller) {
 
 Instant DataNodeProcess::Flush() {
   Instant next_time = FlushData();
+  if (capacity_driver_)
+    return std::min({next_time, capacity_driver_->Flush(), SendPeriodicEvidence()});
   for (LinkEstimator& estimator : estimators_) {
     if (now() >= estimator.GetNextSampleTime()) {
       SimulatedLink& link = &estimator == &estimators_.front() ? host().egress : host().ingress;

@@ -4,6 +4,7 @@
 #include "node/core/controller_session.h"
 #include "node/core/delivery_meter.h"
 #include "simulation/process/keepalive_monitor.h"
+#include "simulation/process/simulated_capacity_driver.h"
 #include "simulation/process/simulated_path_probe.h"
 
 namespace wavelength {
@@ -14,6 +15,9 @@ class DataNodeProcess : public SimulatedProcess {
   void HandleMessage(SocketId socket, const SimulatedMessage& message) override;
   void HandleClose(SocketId socket) override;
   Instant Flush() final;
+
+  // Requires ClusterConfig::measure_with_media.
+  SimulatedCapacityDriver& capacity_driver() { return *capacity_driver_; }
 
  protected:
   // Connects to the controllers of `shard`, or of all shards. `wire_rates` are the configured
@@ -31,6 +35,8 @@ class DataNodeProcess : public SimulatedProcess {
   virtual void HandleIsolation() {}
   virtual void HandleLeaderCommand(const std::string& /*controller_name*/) {}
 
+  // The constructor of each role calls it.
+  void StartMeasurement(NodePacing pacing);
   ControllerSession& session() { return session_; }
 
  private:
@@ -42,13 +48,15 @@ class DataNodeProcess : public SimulatedProcess {
   void ForwardCapacity(const pb::ForwardedCapacity& capacity);
   void HandleForwardingMessage(SocketId socket, const pb::NodeMessage& message);
 
+  const pb::NodeHello hello_;
   std::vector<LinkEstimator> estimators_;  // In the order of wire_rates.
   std::map<uint32_t, std::array<Rate, 2>> demands_by_shard_;
   pb::NodeCapacity capacity_;
   std::map<SocketId, const ControllerConfig*> controllers_;
   KeepaliveMonitor controller_sockets_{world().network, host()};
   ControllerSession session_;
-  SimulatedPathProbe path_probe_;  // Only an origin gets orders.
+  SimulatedPathProbe path_probe_;                           // Only an origin gets orders.
+  std::optional<SimulatedCapacityDriver> capacity_driver_;  // Replaces both kinds of probe.
   Instant next_evidence_time_;
   std::map<std::string, SocketId> forwarding_sockets_;  // By peer.
 };

@@ -27,7 +27,9 @@ pb::NodeHello MakeHello(const OriginConfig& config) {
 OriginProcess::OriginProcess(SimulatedWorld& world, SimulatedHost& host, const OriginConfig& config)
     : DataNodeProcess(world, host, MakeHello(config), std::nullopt, {config.egress}),
       pacer_(host.egress.goodput),
-      core_(pacer_, *this) {}
+      core_(pacer_, *this) {
+  StartMeasurement({&pacer_});
+}
 
 Instant OriginProcess::FlushData() {
   const auto try_drain = [this](SocketId socket) {

@@ -38,7 +38,10 @@ RelayProcess::RelayProcess(SimulatedWorld& world, SimulatedHost& host, const Rel
           [this](SocketId socket, const MediaRequest& request, MediaReplyMessage reply) {
             media_replies_.emplace(socket, std::move(reply));
             HandleMediaRequest(socket, request);
-          }) {}
+          }) {
+  StartMeasurement(
+      {&resources_.egress_pacer(), &resources_.ingress_pacer(), &resources_.batch_clock()});
+}
 
 void RelayProcess::HandleMessage(SocketId socket, const SimulatedMessage& message) {
   if (std::holds_alternative<ViewerCallMessage>(message) || call_forwarder_.OwnsSocket(socket)) {

@@ -1,0 +1,197 @@
+#include "capacity/media/capacity_estimator.h"
+
+#include <algorithm>
+#include <utility>
+
+#include "capacity/link_rates.h"
+#include "capacity/media/batch_cycle.h"
+
+namespace wavelength {
+namespace {
+
+// The bucket of a shaper is 3% of this window, which is the slack.
+constexpr Duration kMinProofTime = 3 * kSlotTime;
+// A higher limit lasts, so its proof takes a window in which the counting error is small too.
+constexpr Duration kMinTestProofTime = 6 * kSlotTime;
+// From the start of a proof's window. It outlasts the windows of the next two cycles, and leaves
+// the rest of P1's second to the report.
+constexpr Duration kProofLifetime = 3 * kBatchCycle;
+// An offer ends with its proof, or else after this time, which leaves the rest of the cycle to the
+// queue that it may have caused.
+constexpr Duration kMaxOfferTime = kBatchCycle - 2 * kSlotTime;
+// An offer exceeds its target by the bucket time and the unevenness of a short window.
+constexpr double kOfferRatio = 1.1;
+
+// The headroom covers what is admitted until the next proof, which is at most two cycles away. It
+// is the greatest of the last second's growth and of these, so that a steady demand can jump too.
+constexpr Duration kGrowthWindow = 1s;
+constexpr double kDemandHeadroomFraction = 0.1;
+constexpr double kLinkHeadroomFraction = 0.05;
+constexpr Rate kMinHeadroom = 200_Mbps;
+// A burst is admitted up to the headroom without a new proof, so that must fit after a 40% drop.
+constexpr double kMaxLinkHeadroomFraction = 0.25;
+
+// A proof in every second cycle finds a drop within P3's second, unless reports delay it. They do
+// on a shared link, but only a drop of over 90% overcommits one with less demand than this.
+constexpr double kIdleDemandFraction = 0.1;
+
+// A queue of up to this time comes from the bursts of several senders, and drains by itself.
+constexpr Duration kToleratedBacklogTime = 10ms;
+// The pacing rate drains the rest within this time, which is several times the delay of a sample.
+constexpr Duration kDrainTime = 150ms;
+constexpr double kMinPacingFraction = 0.65;
+// A transfer that is paced at this fraction of the limit holds the pacer for at most 200 ms, so a
+// false suspicion stalls no stream.
+constexpr double kMinMeasuringFraction = 0.1;
+
+// Each change of `measured` is a log record, so it stays below a proof by the proofs' usual
+// scatter.
+constexpr double kProofScatterFraction = 0.2;
+
+}  // namespace
+
+CapacityEstimator::CapacityEstimator(LinkKind kind, Rate max_rate, double byte_scale)
+    : kind_(kind),
+      max_rate_(max_rate),
+      min_headroom_(std::clamp(kMinHeadroom.ScaleBy(byte_scale),
+                               max_rate.ScaleBy(kLinkHeadroomFraction),
+                               max_rate.ScaleBy(kMaxLinkHeadroomFraction))),
+      limit_(max_rate),
+      demands_{{}},
+      recovery_(max_rate) {
+  UpdateTarget();
+}
+
+void CapacityEstimator::RestoreLimit(Rate limit, Instant now) {
+  if (limit >= max_rate_.ScaleBy(kUsableGoodputFraction)) return;
+  limit_ = limit;
+  recovery_.HandleDrop(limit, now);
+  UpdateTarget();
+}
+
+Rate CapacityEstimator::GetUsableLimit() const { return limit_.ScaleBy(kUsableGoodputFraction); }
+
+void CapacityEstimator::UpdateTarget() {
+  const Rate demand = demands_.back().rate;
+  const Rate headroom = std::max(
+      {min_headroom_, demand.ScaleBy(kDemandHeadroomFraction), demand - demands_.front().rate});
+  target_ = std::min(demand + headroom, GetUsableLimit());
+}
+
+void CapacityEstimator::SetDemand(Rate demand, Instant now) {
+  while (!demands_.empty() && demands_.back().rate >= demand) demands_.pop_back();
+  demands_.push_back({now, demand});
+  while (demands_.front().time < now - kGrowthWindow) demands_.pop_front();
+  UpdateTarget();
+  // Requests wait, or soon will, and the last offer was too low to help them.
+  const Rate needed_rate = std::min(demand + min_headroom_ / 2, target_);
+  if (needed_rate > std::max(measured_, offer_target_) && !test_proof_)
+    StartOffer(now, /*is_immediate=*/true);
+}
+
+void CapacityEstimator::StartOffer(Instant now, bool is_immediate) {
+  offer_target_ = target_;
+  offer_ = {now, now + kMaxOfferTime, std::min(target_.ScaleBy(kOfferRatio), limit_), is_immediate};
+}
+
+void CapacityEstimator::StartCycle(Instant now) {
+  if (const std::optional<Rate> proof = std::exchange(test_proof_, std::nullopt)) {
+    limit_ = recovery_.EndTest(limit_, *proof, now);
+    UpdateTarget();
+  }
+  if (is_measuring_drop()) return;
+  if (const std::optional<Rate> rate = recovery_.StartTest(limit_, now)) {
+    offer_ = {now, now + kMaxOfferTime, *rate};
+    test_proof_ = Rate();
+    return;
+  }
+  const bool may_skip =
+      kind_ == LinkKind::kNode || demands_.back().rate < limit_.ScaleBy(kIdleDemandFraction);
+  if (may_skip && FindProvenRate(now + kBatchCycle + kMaxOfferTime) >= target_) return;
+  StartOffer(now, /*is_immediate=*/false);
+}
+
+void CapacityEstimator::AddSlot(const LinkSlot& slot) {
+  const Instant now = slot.end_time;
+  history_.AddSlot(slot);
+  // The relays' own queues lie behind a shared link, and can release bytes faster than it delivers.
+  // If it has a queue too, it may be slower than it seems, unless it seems as fast as expected.
+  const Rate trusted_rate = kind_ == LinkKind::kShared ? GetUsableLimit() : Rate();
+  const SlotHistory::Window window = history_.FindBestWindow(kMinProofTime, trusted_rate);
+  proofs_.push_back({window.start_time + kProofLifetime, window.rate});
+  if (test_proof_) {
+    test_proof_ =
+        std::max(*test_proof_, history_.FindBestWindow(kMinTestProofTime, trusted_rate).rate);
+  } else if (window.rate >= offer_target_ && window.start_time >= offer_.start_time - kSlotTime) {
+    offer_.end_time = std::min(offer_.end_time, now);
+  }
+
+  if (!is_measuring_drop()) measurement_start_time_ = now;
+  // Some window of the last batch has carried it.
+  const bool has_proven_demand =
+      FindProvenRate(now + kProofLifetime - kBatchCycle - kMaxOfferTime / 2) >=
+      std::min(demands_.back().rate, GetUsableLimit());
+  if (const std::optional<Rate> rate =
+          detector_.AddSlot(slot, history_, limit_, has_proven_demand)) {
+    limit_ = *rate;
+    recovery_.HandleDrop(limit_, now);
+    test_proof_.reset();
+    offer_.end_time = now;
+    UpdateTarget();
+    offer_target_ = target_;
+  }
+  ExpireProofs(now);
+}
+
+Rate CapacityEstimator::FindProvenRate(Instant time) const {
+  Rate rate;
+  for (const TimedRate& proof : proofs_) {
+    if (proof.time > time) rate = std::max(rate, proof.rate);
+  }
+  return rate;
+}
+
+void CapacityEstimator::ExpireProofs(Instant now) {
+  while (!proofs_.empty() && proofs_.front().time <= now) proofs_.pop_front();
+  const Rate proven = std::min(FindProvenRate(now), GetUsableLimit());
+  const Rate stable = proven.ScaleBy(1 - kProofScatterFraction);
+  const Rate rate = proven == GetUsableLimit() ? proven : std::clamp(target_, stable, proven);
+  const Rate needed_rate = std::min((demands_.back().rate + target_) / 2 + min_headroom_ / 4, rate);
+  if (measured_ > proven || measured_ < needed_rate ||
+      measured_ < rate.ScaleBy(1 - kProofScatterFraction)) {
+    measured_ = rate;
+  }
+}
+
+// Until the link has a long backlog, the suspected rate may only be what was offered to it.
+std::optional<Rate> CapacityEstimator::GetMeasuringRate() const {
+  const std::optional<Rate> rate = detector_.GetMeasuringRate();
+  if (!rate) return std::nullopt;
+  const Rate min_rate = detector_.HasLongBacklog(limit_) ? limit_.ScaleBy(kMinMeasuringFraction)
+                                                         : target_.ScaleBy(kOfferRatio);
+  return std::min(std::max(*rate, min_rate), limit_);
+}
+
+std::optional<LinkOffer> CapacityEstimator::GetOffer(Instant now) const {
+  if (const std::optional<Rate> rate = GetMeasuringRate()) {
+    return LinkOffer{measurement_start_time_, measurement_start_time_ + kProofLifetime, *rate,
+                     /*is_immediate=*/true};
+  }
+  return now < offer_.end_time ? std::optional(offer_) : std::nullopt;
+}
+
+Rate CapacityEstimator::GetPacingRate(Instant now) const {
+  if (is_measuring_drop()) return detector_.HasLongBacklog(limit_) ? *GetMeasuringRate() : limit_;
+  const Rate rate = test_proof_ && now < offer_.end_time ? offer_.rate : limit_;
+  const Duration excess = std::max(detector_.GetBacklogTime(limit_) - kToleratedBacklogTime, 0us);
+  return rate.ScaleBy(std::max(1 - ToSeconds(excess) / ToSeconds(kDrainTime), kMinPacingFraction));
+}
+
+pb::LinkCapacity CapacityEstimator::GetCapacity() const {
+  pb::LinkCapacity capacity = MakeLinkCapacity(Rate(), limit_, max_rate_);
+  capacity.set_measured_bps(measured_.count());
+  capacity.set_queue_delay_us(detector_.GetBacklogTime(limit_).count());
+  return capacity;
+}
+
+}  // namespace wavelength

@@ -1,0 +1,86 @@
+#pragma once
+
+#include <deque>
+#include <optional>
+
+#include "capacity/media/drop_detector.h"
+#include "capacity/media/limit_recovery.h"
+#include "protocol/node.pb.h"
+
+namespace wavelength {
+
+// A rate that media and padding together must reach on a link until `end_time`.
+struct LinkOffer {
+  Instant start_time;
+  Instant end_time;
+  Rate rate;
+  bool is_immediate = false;  // It does not begin with a batch.
+
+  bool operator==(const LinkOffer&) const = default;
+};
+
+enum class LinkKind { kNode, kShared };
+
+// The capacity of one link, which is a node's or a shared one. Rates are goodput.
+//
+// `measured` is at most the best rate that the link has recently delivered, and `limit` is the rate
+// that it delivered while it had a queue. In each cycle the link is offered more than its demand,
+// so it either proves that rate or gets a queue. Pure and single-threaded.
+class CapacityEstimator {
+ public:
+  // `max_rate` is the configured rate, or else the most that the link's nodes can carry.
+  CapacityEstimator(LinkKind kind, Rate max_rate, double byte_scale);
+
+  // Continues from the log, after a takeover.
+  void RestoreLimit(Rate limit, Instant now);
+  // The peak of the reservations, with the requests that wait for a proof.
+  void SetDemand(Rate demand, Instant now);
+  // Call when a batch of media begins.
+  void StartCycle(Instant now);
+  void AddSlot(const LinkSlot& slot);
+  // Call while no slot arrives.
+  void ExpireProofs(Instant now);
+
+  // Absent while the link needs no padding.
+  std::optional<LinkOffer> GetOffer(Instant now) const;
+  // The most that may be handed to the link.
+  Rate GetPacingRate(Instant now) const;
+  pb::LinkCapacity GetCapacity() const;
+
+  Rate measured() const { return measured_; }
+  Rate limit() const { return limit_; }
+  Rate max_rate() const { return max_rate_; }
+  // The rate that each cycle should prove.
+  Rate target() const { return target_; }
+  bool is_measuring_drop() const { return detector_.GetMeasuringRate().has_value(); }
+
+ private:
+  struct TimedRate {
+    Instant time;
+    Rate rate;
+  };
+
+  Rate GetUsableLimit() const;
+  Rate FindProvenRate(Instant time) const;  // By the proofs that are valid at `time`.
+  std::optional<Rate> GetMeasuringRate() const;
+  void UpdateTarget();
+  void StartOffer(Instant now, bool is_immediate);
+
+  const LinkKind kind_;
+  const Rate max_rate_;
+  const Rate min_headroom_;
+  Rate limit_;
+  Rate measured_;
+  Rate target_;
+  std::deque<TimedRate> demands_;  // Of the last second, ascending in both fields.
+  std::deque<TimedRate> proofs_;   // With their expiry times.
+  SlotHistory history_;
+  DropDetector detector_;
+  Instant measurement_start_time_;
+  LimitRecovery recovery_;
+  LinkOffer offer_;
+  Rate offer_target_;               // The target_ for which offer_ was started.
+  std::optional<Rate> test_proof_;  // While offer_ tests a higher limit.
+};
+
+}  // namespace wavelength

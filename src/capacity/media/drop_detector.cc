@@ -1,0 +1,131 @@
+#include "capacity/media/drop_detector.h"
+
+#include <utility>
+
+#include "capacity/link_rates.h"
+#include "capacity/media/batch_cycle.h"
+
+namespace wavelength {
+namespace {
+
+// Timestamps rotate over the peers, so this time includes one to a peer of each role.
+constexpr Duration kMinSuspicionTime = 3 * kSlotTime;
+// One read of the largest size takes up to this long on a healthy link, and so can a late shaper.
+constexpr Duration kMaxBurstBacklogTime = 30ms;
+// A measurement ends once its counting error is within kMaxRelativeError of its duration, which the
+// slack of 3% then covers on average. So it takes at least 200 ms.
+constexpr double kMaxRelativeError = 0.05;
+// Once a drop is certain, P3 leaves no more time to make its rate exact.
+constexpr Duration kMaxCertainDropTime = 280ms;
+// A drop that this time does not show is about within the slack, and so overcommits nothing.
+constexpr Duration kMaxMeasurementTime = 500ms;
+// A queue that doubles in one round trip stretches the timestamps' spacing by less. After a longer
+// silence, the peers or the path have failed, which says nothing of the link's rate.
+constexpr Duration kMaxTimestampGap = 200ms;
+// A link that delivers half of this excess is no bottleneck: its route has become longer.
+constexpr double kMeasuringExcess = 0.25;
+
+struct RateFit {
+  Rate rate;
+  Duration duration{};
+  Duration counting_error{};  // The spread of the totals around the line, as a time at `rate`.
+};
+
+// Fits a line to the total that `slots` have delivered, by least squares.
+RateFit FitRate(const std::vector<LinkSlot>& slots) {
+  std::vector<std::pair<double, double>> points{{0, 0}};  // Seconds and bits.
+  for (const LinkSlot& slot : slots) {
+    points.emplace_back(points.back().first + ToSeconds(slot.duration),
+                        points.back().second + 8.0 * static_cast<double>(slot.delivered.count()));
+  }
+  double mean_time = 0;
+  for (const auto& [time, bits] : points) mean_time += time / static_cast<double>(points.size());
+  double covariance = 0;
+  double variance = 0;
+  for (const auto& [time, bits] : points) {
+    covariance += (time - mean_time) * bits;
+    variance += (time - mean_time) * (time - mean_time);
+  }
+  const double slope = std::max(covariance / variance, 1.0);
+  double min_residual = 0;
+  double max_residual = 0;
+  for (const auto& [time, bits] : points) {
+    min_residual = std::min(min_residual, bits / slope - time);
+    max_residual = std::max(max_residual, bits / slope - time);
+  }
+  return {Rate(std::llround(slope)), FromSeconds(points.back().first),
+          std::max(FromSeconds(max_residual - min_residual), kMinCountingError)};
+}
+
+}  // namespace
+
+bool DropDetector::TrackQueue(const LinkSlot& slot) {
+  if (slot.queue_delay) {
+    timestamp_time_ = slot.end_time;
+    queue_delay_ = *slot.queue_delay;
+  } else if (slot.end_time - timestamp_time_ > kMaxTimestampGap + queue_delay_) {
+    queue_delay_ = 0us;
+  }
+  // The timestamps of a slot in which this node did not run cover only the slot's start.
+  const bool is_sampled = slot.duration <= 2 * kSlotTime + queue_delay_;
+  if (queue_delay_ < kMinQueueDelay || !is_sampled) {
+    busy_start_time_.reset();
+    backlog_ = 0_B;
+    return false;
+  }
+  if (slot.submitted) backlog_ = std::max(backlog_ + *slot.submitted - slot.delivered, 0_B);
+  if (busy_start_time_) return true;
+  busy_start_time_ = slot.end_time;
+  return false;
+}
+
+std::optional<Rate> DropDetector::AddSlot(const LinkSlot& slot, const SlotHistory& history,
+                                          Rate limit, bool has_proven_demand) {
+  if (!TrackQueue(slot)) {
+    measurement_.reset();
+    return std::nullopt;
+  }
+  if (measurement_) measurement_->slots.push_back(slot);
+  // Only a timestamp shows that the link was still busy.
+  if (!slot.queue_delay) return std::nullopt;
+  if (measurement_) return EvaluateMeasurement(limit);
+  const std::optional<Rate> bound = history.FindRateBound(*busy_start_time_, kMinSuspicionTime);
+  if (bound && *bound < limit.ScaleBy(kUsableGoodputFraction) &&
+      (!has_proven_demand || HasLongBacklog(limit))) {
+    measurement_ = {history.ComputeMeanRate(slot.end_time - kMinSuspicionTime - kSlotTime / 2)};
+  }
+  return std::nullopt;
+}
+
+std::optional<Rate> DropDetector::EvaluateMeasurement(Rate limit) {
+  const RateFit fit = FitRate(measurement_->slots);
+  const Duration duration = fit.duration + kSlotTime / 2;  // Slots vary in length.
+  if (ToSeconds(duration) * kMaxRelativeError < ToSeconds(kMinCountingError)) return std::nullopt;
+  const Rate min_healthy_rate = limit.ScaleBy(kUsableGoodputFraction);
+  // The error can be at either end of the measurement.
+  const double error = ToSeconds(2 * fit.counting_error - kMinCountingError) / ToSeconds(duration);
+  const bool is_refuted = fit.rate >= min_healthy_rate ||
+                          fit.rate > measurement_->suspected_rate.ScaleBy(1 + kMeasuringExcess / 2);
+  const bool is_drop = !is_refuted && fit.rate < min_healthy_rate.ScaleBy(1 - error) &&
+                       (error <= kMaxRelativeError || duration >= kMaxCertainDropTime);
+  if (!is_drop && !is_refuted && duration < kMaxMeasurementTime) return std::nullopt;
+  const Instant end_time = std::exchange(measurement_, std::nullopt)->slots.back().end_time;
+  if (!is_drop) return std::nullopt;
+  busy_start_time_ = end_time;
+  return fit.rate;
+}
+
+bool DropDetector::HasLongBacklog(Rate limit) const {
+  return GetBacklogTime(limit) >= kMaxBurstBacklogTime;
+}
+
+std::optional<Rate> DropDetector::GetMeasuringRate() const {
+  if (!measurement_) return std::nullopt;
+  return measurement_->suspected_rate.ScaleBy(1 + kMeasuringExcess);
+}
+
+Duration DropDetector::GetBacklogTime(Rate rate) const {
+  return busy_start_time_ ? std::max(queue_delay_, backlog_ / std::max(rate, 1_kbps)) : 0us;
+}
+
+}  // namespace wavelength

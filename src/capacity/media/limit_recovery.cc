@@ -1,0 +1,53 @@
+#include "capacity/media/limit_recovery.h"
+
+#include <utility>
+
+#include "capacity/media/batch_cycle.h"
+#include "capacity/probe_target.h"
+
+namespace wavelength {
+namespace {
+
+// A test that fails queues 15% of a batch, which is under 30 ms, and the next one follows after
+// three cycles without a queue.
+constexpr double kFirstTestRatio = 1.15;
+constexpr Duration kTestInterval = 3 * kBatchCycle - kSlotTime;
+// A link that has recovered from a 90% drop reaches its rate in six tests, within the hold-down.
+constexpr double kNextTestRatio = 1.5;
+// Twice the usual error of a limit, so that a test does not pass by that error.
+constexpr double kMinPassRatio = 1.04;
+
+}  // namespace
+
+void LimitRecovery::HandleDrop(Rate limit, Instant now) {
+  hold_down_ = ChooseHoldDown(limit, max_rate_, increase_time_, now);
+  first_pass_time_.reset();
+  // The backlog of the drop drains first.
+  next_test_time_ = now + 2 * kTestInterval;
+}
+
+std::optional<Rate> LimitRecovery::StartTest(Rate limit, Instant now) {
+  if (limit >= max_rate_ || now < next_test_time_) return std::nullopt;
+  test_rate_ = std::min(
+      first_pass_time_ ? passed_rate_.ScaleBy(kNextTestRatio) : limit.ScaleBy(kFirstTestRatio),
+      max_rate_.ScaleBy(kMinPassRatio));
+  return test_rate_;
+}
+
+Rate LimitRecovery::EndTest(Rate limit, Rate proven_rate, Instant now) {
+  next_test_time_ = now + kTestInterval;
+  if (proven_rate >= max_rate_.ScaleBy(kUsableGoodputFraction)) proven_rate = max_rate_;
+  if (proven_rate < std::min(limit.ScaleBy(kMinPassRatio), max_rate_)) {
+    first_pass_time_.reset();
+    return limit;
+  }
+  const Rate former_rate = std::exchange(passed_rate_, proven_rate);
+  const bool is_rising = !first_pass_time_ || proven_rate > former_rate.ScaleBy(kFirstTestRatio);
+  first_pass_time_ = first_pass_time_.value_or(now);
+  if (is_rising) next_test_time_ = now;
+  if (is_rising || now - *first_pass_time_ < hold_down_) return limit;
+  increase_time_ = now;
+  return std::max(limit, proven_rate == max_rate_ ? max_rate_ : std::min(proven_rate, former_rate));
+}
+
+}  // namespace wavelength

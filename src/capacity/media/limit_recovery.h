@@ -1,0 +1,32 @@
+#pragma once
+
+#include <optional>
+
+#include "base/units.h"
+
+namespace wavelength {
+
+// Decides when a lowered limit is tested, and when it rises. A test lets one batch leave faster
+// than the limit. The limit rises once all tests of a hold-down time have exceeded it.
+class LimitRecovery {
+ public:
+  // `max_rate` is the limit of the healthy link.
+  explicit LimitRecovery(Rate max_rate) : max_rate_(max_rate) {}
+
+  void HandleDrop(Rate limit, Instant now);
+  // The rate at which the cycle that begins `now` tests the link, if it does.
+  std::optional<Rate> StartTest(Rate limit, Instant now);
+  // `proven_rate` is the best of the test. Returns the new limit.
+  Rate EndTest(Rate limit, Rate proven_rate, Instant now);
+
+ private:
+  Rate max_rate_;
+  Duration hold_down_{};
+  Instant next_test_time_ = Instant::min();
+  Rate test_rate_;
+  std::optional<Instant> first_pass_time_;  // Of the tests that have passed in a row.
+  Rate passed_rate_;                        // The proof of the last of them.
+  std::optional<Instant> increase_time_;
+};
+
+}  // namespace wavelength

@@ -1,0 +1,201 @@
+#include "capacity/media/shared_link_set.h"
+
+#include <spdlog/spdlog.h>
+
+#include <algorithm>
+
+#include "capacity/media/batch_cycle.h"
+
+namespace wavelength {
+namespace {
+
+// A report can wait in the full queue of its origin's egress, and behind the rest of its batch.
+constexpr Duration kMaxReportDelay = 100ms;
+// The bytes of an origin that has been silent for this long are no longer expected, so that a
+// failed origin delays the detection of a drop by less than P3 allows for a failure.
+constexpr Duration kReportTimeout = 600ms;
+// Slot numbers that differ by more than this come from another ledger time.
+constexpr int64_t kMaxSlotDistance = 10s / kSlotTime;
+// The longest step interval is four cycles, so their mean includes every stream.
+constexpr int kMediaAveragingSlotCount = 4 * kSlotsPerCycle;
+// A batch that must prove the whole limit exceeds it by the unevenness of its relays' steps. Any
+// other stays that far below the limit, and so causes no queue.
+constexpr double kBatchUnevenness = 0.1;
+
+}  // namespace
+
+SharedLinkSet::SharedLinkSet(const NetworkLayout& layout)
+    : layout_(layout),
+      report_times_(layout.origins.size(), Instant::min()),
+      media_rates_(layout.origins.size(), layout.regions.size()) {}
+
+size_t SharedLinkSet::AddLink(const PathSet& paths, std::optional<Rate> configured_rate) {
+  const Rate max_rate = configured_rate.value_or(layout_.ComputeMaxRate(paths));
+  widest_first_.push_back(links_.size());
+  links_.push_back(
+      {paths, configured_rate.has_value(), {LinkKind::kShared, max_rate, layout_.byte_scale}});
+  std::ranges::stable_sort(widest_first_, std::greater(),
+                           [&](size_t index) { return links_[index].paths.size(); });
+  return links_.size() - 1;
+}
+
+bool SharedLinkSet::HasLimit(size_t link) const {
+  const CapacityEstimator& estimator = links_[link].estimator;
+  return links_[link].is_declared || estimator.limit() < estimator.max_rate();
+}
+
+Rate SharedLinkSet::GetMediaRate(const PathSet& paths) const {
+  Rate rate;
+  paths.VisitPaths([&](PathIndex path) { rate += media_rates_[path]; });
+  return rate;
+}
+
+bool SharedLinkSet::IsReporting(size_t origin, Instant now) const {
+  return report_times_[origin] > now - kReportTimeout;
+}
+
+void SharedLinkSet::HandleReport(size_t origin, const pb::PathReport& report, Instant end_time,
+                                 Instant now) {
+  if (report.slot_count() > kSlotsPerCycle || end_time < now - kReportTimeout) return;
+  if (std::abs(report.first_slot() - next_slot_) > kMaxSlotDistance) {
+    if (slot_end_time_ > now - kReportTimeout) return;
+    pending_slots_.clear();
+    next_slot_ = report.first_slot();
+  }
+  for (int index = 0; index < report.slot_count(); ++index) {
+    const int64_t number = report.first_slot() + index;
+    if (number < next_slot_) continue;
+    report_times_[origin] = now;
+    if (!pending_slots_.contains(number)) {
+      const size_t origin_count = layout_.origins.size();
+      pending_slots_.emplace(
+          number,
+          PendingSlot{
+              now, now, {origin_count, layout_.regions.size()}, std::vector<bool>(origin_count)});
+    }
+    PendingSlot& slot = pending_slots_.at(number);
+    slot.end_time = std::min(slot.end_time, end_time + kSlotTime * index);
+    slot.has_report[origin] = true;
+    for (const pb::PathSlots& path : report.paths()) {
+      const std::optional<size_t> region = layout_.FindRegion(path.region());
+      if (!region || index >= std::min({path.media_bytes_size(), path.padding_bytes_size(),
+                                        path.queue_delay_us_size()})) {
+        continue;
+      }
+      const Duration delay(path.queue_delay_us(index));
+      slot.paths[{origin, *region}] = {Bytes(path.media_bytes(index)),
+                                       Bytes(path.padding_bytes(index)),
+                                       delay < 0us ? std::nullopt : std::optional(delay)};
+    }
+  }
+}
+
+void SharedLinkSet::Advance(Instant now) {
+  while (!pending_slots_.empty()) {
+    auto& [number, slot] = *pending_slots_.begin();
+    bool is_complete = true;
+    for (size_t origin = 0; origin < slot.has_report.size(); ++origin)
+      is_complete &= slot.has_report[origin] || !IsReporting(origin, now);
+    if (!is_complete && now < slot.arrival_time + kMaxReportDelay) break;
+    slot_end_time_ = slot.end_time;
+    EvaluateSlot(slot);
+    next_slot_ = number + 1;
+    pending_slots_.erase(pending_slots_.begin());
+  }
+  for (Link& link : links_) link.estimator.ExpireProofs(now);
+}
+
+void SharedLinkSet::EvaluateSlot(PendingSlot& slot) {
+  const Instant end_time = slot.end_time;
+  media_rates_.all_paths().VisitPaths([&](PathIndex path) {
+    Rate& rate = media_rates_[path];
+    rate += (slot.paths[path].media / kSlotTime - rate) / kMediaAveragingSlotCount;
+  });
+  for (const size_t index : widest_first_) {
+    Link& link = links_[index];
+    Bytes padding;
+    LinkSlot sum{.end_time = end_time, .duration = kSlotTime};
+    link.paths.VisitPaths([&](PathIndex path) {
+      const PathSlot& entry = slot.paths[path];
+      padding += entry.padding;
+      sum.delivered += entry.media + entry.padding;
+      // Without an origin's bytes, the sum is only a lower bound, and so must not become a limit.
+      const bool is_missing = !slot.has_report[path.origin] && IsReporting(path.origin, end_time);
+      const std::optional<Duration> delay = is_missing ? 0us : entry.queue_delay;
+      if (delay) sum.queue_delay = std::min(*delay, sum.queue_delay.value_or(*delay));
+    });
+    link.estimator.AddSlot(sum);
+    spdlog::trace(
+        "link{} slot: time_us {} duration_us {} media {} padding {} submitted 0 delay_us {} "
+        "target_bps {} measured_bps {} limit_bps {} measuring {:d}",
+        index, end_time.time_since_epoch().count(), kSlotTime.count(),
+        (sum.delivered - padding).count(), padding.count(), sum.queue_delay.value_or(-1us).count(),
+        link.estimator.target().count(), link.estimator.measured().count(),
+        link.estimator.limit().count(), link.estimator.is_measuring_drop());
+    if (sum.queue_delay) link.lasting_delay.AddSlot(*sum.queue_delay);
+    const Duration known_delay = link.lasting_delay.GetDelay();
+    if (known_delay < kMinQueueDelay) continue;
+    link.paths.VisitPaths([&](PathIndex path) {
+      std::optional<Duration>& delay = slot.paths[path].queue_delay;
+      if (delay) delay = SubtractKnownDelay(*delay, known_delay);
+    });
+  }
+}
+
+PathGrid<Rate> SharedLinkSet::DivideOffers(const std::vector<Rate>& origin_limits,
+                                           Instant now) const {
+  // A path gets its mean media, and of the rest a part by what its origin and its region leave
+  // idle.
+  const PathSet& all_paths = media_rates_.all_paths();
+  std::vector<Rate> idle_egress = origin_limits;
+  std::vector<Rate> idle_ingress;
+  for (const NetworkLayout::Region& region : layout_.regions)
+    idle_ingress.push_back(region.ingress);
+  all_paths.VisitPaths([&](PathIndex path) {
+    idle_egress[path.origin] -= media_rates_[path];
+    idle_ingress[path.destination] -= media_rates_[path];
+  });
+  const auto get_weight = [&](PathIndex path) {
+    if (origin_limits[path.origin] == Rate()) return 0.0;
+    return (std::max(idle_egress[path.origin], 1_kbps) / 1_Mbps) *
+           (std::max(idle_ingress[path.destination], 1_kbps) / 1_Mbps);
+  };
+
+  PathGrid<Rate> rates(layout_.origins.size(), layout_.regions.size());
+  for (const Link& link : links_) {
+    const std::optional<LinkOffer> offer = link.estimator.GetOffer(now);
+    double total_weight = 0;
+    if (offer) link.paths.VisitPaths([&](PathIndex path) { total_weight += get_weight(path); });
+    if (total_weight == 0) continue;
+    const Rate excess = offer->rate - GetMediaRate(link.paths);
+    link.paths.VisitPaths([&](PathIndex path) {
+      rates[path] = std::max(rates[path],
+                             media_rates_[path] + excess.ScaleBy(get_weight(path) / total_weight));
+    });
+  }
+  // The offer of one link must not exceed the limit of another.
+  for (const Link& link : links_) {
+    Rate sum;
+    link.paths.VisitPaths([&](PathIndex path) { sum += rates[path]; });
+    const Rate max_rate =
+        std::max(link.estimator.limit(), link.estimator.GetOffer(now).value_or(LinkOffer()).rate);
+    if (sum <= max_rate) continue;
+    link.paths.VisitPaths(
+        [&](PathIndex path) { rates[path] = rates[path].ScaleBy(max_rate / sum); });
+  }
+  return rates;
+}
+
+Duration SharedLinkSet::ComputeBatchSpread(size_t region) const {
+  double fraction = 0;
+  for (size_t index = 0; index < links_.size(); ++index) {
+    const Link& link = links_[index];
+    if (!HasLimit(index) || !std::ranges::binary_search(link.paths.destinations, region)) continue;
+    const Rate rate = std::max(link.estimator.limit().ScaleBy(1 - kBatchUnevenness),
+                               link.estimator.target().ScaleBy(1 + kBatchUnevenness));
+    fraction = std::max(fraction, GetMediaRate(link.paths) / std::max(rate, 1_kbps));
+  }
+  return FromSeconds(ToSeconds(kBatchCycle) * std::min(fraction, 1.0));
+}
+
+}  // namespace wavelength

@@ -1,0 +1,76 @@
+#pragma once
+
+#include <map>
+#include <optional>
+#include <vector>
+
+#include "capacity/media/capacity_estimator.h"
+#include "capacity/media/lasting_delay.h"
+#include "capacity/paths/network_layout.h"
+
+namespace wavelength {
+
+// The shared links of a cluster. Sums the origins' reports into one slot for each link, attributes
+// each queue to one link, and divides the links' offers among their paths. Pure and
+// single-threaded.
+class SharedLinkSet {
+ public:
+  // `layout` must outlive the set, and must not change.
+  explicit SharedLinkSet(const NetworkLayout& layout);
+
+  // Returns the link's index. Of two links with the same paths, the earlier is blamed for a queue.
+  size_t AddLink(const PathSet& paths, std::optional<Rate> configured_rate);
+  size_t link_count() const { return links_.size(); }
+  CapacityEstimator& GetEstimator(size_t link) { return links_[link].estimator; }
+  const PathSet& GetPaths(size_t link) const { return links_[link].paths; }
+  bool IsDeclared(size_t link) const { return links_[link].is_declared; }
+  // Whether the link is declared, or has been the bottleneck.
+  bool HasLimit(size_t link) const;
+  // The mean of about the last second.
+  Rate GetMediaRate(const PathSet& paths) const;
+
+  // `end_time` is a lower bound of the end of its first slot.
+  void HandleReport(size_t origin, const pb::PathReport& report, Instant end_time, Instant now);
+  // Evaluates the slots that are complete or overdue.
+  void Advance(Instant now);
+
+  // The rate to offer on each path. `origin_limits` has 0 for an origin that takes no orders.
+  PathGrid<Rate> DivideOffers(const std::vector<Rate>& origin_limits, Instant now) const;
+  // The time over which the relays of `region` must spread a batch, so that it exceeds no link.
+  Duration ComputeBatchSpread(size_t region) const;
+
+ private:
+  struct Link {
+    PathSet paths;
+    bool is_declared = false;
+    CapacityEstimator estimator;
+    LastingDelay lasting_delay;
+  };
+
+  struct PathSlot {
+    Bytes media;
+    Bytes padding;
+    std::optional<Duration> queue_delay;
+  };
+
+  struct PendingSlot {
+    Instant arrival_time;  // Of its first report.
+    Instant end_time;
+    PathGrid<PathSlot> paths;
+    std::vector<bool> has_report;  // By origin.
+  };
+
+  bool IsReporting(size_t origin, Instant now) const;
+  void EvaluateSlot(PendingSlot& slot);
+
+  const NetworkLayout& layout_;
+  std::vector<Link> links_;
+  std::vector<size_t> widest_first_;   // Indexes of links_.
+  std::vector<Instant> report_times_;  // By origin.
+  std::map<int64_t, PendingSlot> pending_slots_;
+  int64_t next_slot_ = 0;
+  Instant slot_end_time_;  // Of the last evaluated slot, on this node's clock.
+  PathGrid<Rate> media_rates_;
+};
+
+}  // namespace wavelength

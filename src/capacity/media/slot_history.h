@@ -1,0 +1,49 @@
+#pragma once
+
+#include <deque>
+#include <optional>
+
+#include "base/units.h"
+
+namespace wavelength {
+
+// Delayed acknowledgements and loss recovery move at least the bytes of this much time out of a
+// window. Discounting that time keeps an upper bound at or above the link's rate.
+inline constexpr Duration kMinCountingError = 10ms;
+
+// What a link did in one slot.
+struct LinkSlot {
+  Instant end_time;
+  Duration duration{};
+  Bytes delivered;  // Media and padding.
+  // Handed to the link. Absent if it is unknown, as on a shared link.
+  std::optional<Bytes> submitted;
+  // The least of the timestamps that returned in the slot. Absent if none did.
+  std::optional<Duration> queue_delay;
+};
+
+// The slots of a link in about the last cycle.
+class SlotHistory {
+ public:
+  struct Window {
+    Instant start_time;
+    Rate rate;
+  };
+
+  void AddSlot(const LinkSlot& slot);
+
+  // Of the windows that end with the newest slot and last about `min_duration` or longer, the one
+  // that proves the highest rate.
+  // A window below `trusted_rate` counts as longer by its longest queue.
+  Window FindBestWindow(Duration min_duration, Rate trusted_rate) const;
+  // The lowest upper bound of the link's rate that the slots which began at `start_time` or later
+  // give, if the link was busy throughout them. Absent if they span less than `min_duration`.
+  std::optional<Rate> FindRateBound(Instant start_time, Duration min_duration) const;
+  // The mean rate of the slots that began at `start_time` or later.
+  Rate ComputeMeanRate(Instant start_time) const;
+
+ private:
+  std::deque<LinkSlot> slots_;  // The newest is first. Each has a queue_delay.
+};
+
+}  // namespace wavelength

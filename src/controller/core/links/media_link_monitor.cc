@@ -1,0 +1,156 @@
+#include "controller/core/links/media_link_monitor.h"
+
+#include "capacity/link_rates.h"
+#include "capacity/media/batch_cycle.h"
+
+namespace wavelength {
+namespace {
+
+// Computing a demand reads the link's whole ledger.
+constexpr Duration kDemandInterval = 50ms;
+// The limit of a link without a known bottleneck, as a multiple of what its nodes can carry. It
+// exceeds 1, so that the nodes' own limits and floors always apply first.
+constexpr int kUnknownLimitFactor = 2;
+
+}  // namespace
+
+MediaLinkMonitor::MediaLinkMonitor(LeaderContext& context, NodeSessions& sessions,
+                                   SharedLinkWriter& writer, const ShareExchange& shares)
+    : context_(context),
+      sessions_(sessions),
+      writer_(writer),
+      shares_(shares),
+      table_(context.state.shared_links()) {
+  CreateLinks();
+}
+
+void MediaLinkMonitor::CreateLinks() {
+  links_.emplace(writer_.layout());
+  table_indexes_.clear();
+  for (const NetworkLayout::Link& link : writer_.layout().links) {
+    const SharedLinkIndex table_index = *table_.FindLink(link.name);
+    pb::SharedLinkRecord record = table_[table_index].record;
+    if (!link.is_distinct) {
+      record.clear_capacity();
+      record.clear_probed_limit_bps();
+      writer_.PutRecord(record);
+      continue;
+    }
+    CapacityEstimator& estimator = links_->GetEstimator(links_->AddLink(link.paths, link.rate));
+    if (record.probed_limit_bps() != 0)
+      estimator.RestoreLimit(AddSlack(Rate(record.probed_limit_bps())), context_.now);
+    table_indexes_.push_back(table_index);
+  }
+  offers_.assign(table_indexes_.size(), std::nullopt);
+  next_demand_time_ = context_.now;
+  PublishCapacities();
+}
+
+void MediaLinkMonitor::HandleMessage(NodeIndex node, const pb::NodeMessage& message) {
+  if (message.has_hello()) writer_.InvalidateLayout();
+  if (writer_.UpdateLayout()) CreateLinks();
+  const auto& ledger_times = message.path_report().ledger_time_us_by_shard();
+  const auto ledger_time = ledger_times.find(context_.options.shard);
+  if (ledger_time == ledger_times.end()) return;
+  // A report can have waited for this process, so its arrival does not date it.
+  const Instant end_time = context_.ledger_origin + LedgerTime(ledger_time->second);
+  if (const auto origin = writer_.layout().FindOrigin(context_.nodes[node].name()))
+    links_->HandleReport(*origin, message.path_report(), end_time, context_.now);
+}
+
+void MediaLinkMonitor::RunTimers() {
+  links_->Advance(context_.now);
+  if (context_.now >= next_demand_time_) UpdateDemands();
+  const int64_t cycle = context_.ledger_time() / kBatchCycle;
+  if (std::exchange(cycle_, cycle) != cycle) {
+    for (size_t index = 0; index < links_->link_count(); ++index)
+      links_->GetEstimator(index).StartCycle(context_.now);
+    SpreadBatches();
+  }
+  SendOffers();
+  PublishCapacities();
+}
+
+void MediaLinkMonitor::UpdateDemands() {
+  next_demand_time_ = context_.now + kDemandInterval;
+  for (size_t index = 0; index < links_->link_count(); ++index) {
+    const SharedLinkIndex table_index = table_indexes_[index];
+    const ResourceId link = ResourceId::ForSharedLink(table_index);
+    const Rate demand = context_.planner.GetDemand(link, context_.ledger_time());
+    table_.SetDemand(table_index, demand);
+    table_.SetUsedRate(table_index, links_->GetMediaRate(links_->GetPaths(index)));
+    links_->GetEstimator(index).SetDemand(demand + shares_.SumOtherDemands(link), context_.now);
+  }
+}
+
+void MediaLinkMonitor::SendOffers() {
+  std::vector<std::optional<LinkOffer>> offers;
+  Duration duration{};
+  bool is_immediate = false;
+  for (size_t index = 0; index < links_->link_count(); ++index) {
+    const auto& offer = offers.emplace_back(links_->GetEstimator(index).GetOffer(context_.now));
+    if (!offer) continue;
+    duration = std::max(duration, std::min(offer->end_time - context_.now, kBatchCycle));
+    is_immediate |= offer->is_immediate;
+  }
+  const bool needs_extension = context_.now + kSlotTime >= offer_end_time_ &&
+                               context_.now + duration > offer_end_time_ + kSlotTime;
+  if (std::exchange(offers_, offers) == offers && !needs_extension) return;
+  offer_end_time_ = context_.now + duration;
+
+  const NetworkLayout& layout = writer_.layout();
+  std::vector<std::optional<NodeIndex>> nodes;
+  std::vector<Rate> limits;
+  for (const NetworkLayout::Origin& origin : layout.origins) {
+    std::optional<NodeIndex>& node = nodes.emplace_back(context_.nodes.FindNode(origin.name));
+    if (node && !sessions_.IsUp(*node)) node.reset();
+    limits.emplace_back(node ? context_.nodes[*node].record.capacity().egress().limit_bps() : 0);
+  }
+  const PathGrid<Rate> rates = links_->DivideOffers(limits, context_.now);
+  for (size_t origin = 0; origin < nodes.size(); ++origin) {
+    if (!nodes[origin]) continue;
+    pb::PathOffer& order = *sessions_.GetNextCommand(*nodes[origin]).mutable_path_offer();
+    order.Clear();
+    order.set_duration_us(duration.count());
+    order.set_is_immediate(is_immediate);
+    for (size_t region = 0; region < layout.regions.size(); ++region) {
+      if (const Rate rate = rates[{origin, region}]; rate > Rate())
+        (*order.mutable_offered_bps_by_region())[layout.regions[region].name] = rate.count();
+    }
+  }
+}
+
+void MediaLinkMonitor::SpreadBatches() {
+  const NetworkLayout& layout = writer_.layout();
+  std::vector<Duration> spreads(layout.regions.size());
+  for (size_t region = 0; region < spreads.size(); ++region)
+    spreads[region] = links_->ComputeBatchSpread(region);
+  for (NodeIndex node = 0; node < context_.nodes.size(); ++node) {
+    if (const auto region = layout.FindRegion(context_.nodes[node].record.hello().region()))
+      sessions_.SetBatchSpread(node, spreads[*region]);
+  }
+}
+
+void MediaLinkMonitor::PublishCapacities() {
+  for (size_t index = 0; index < links_->link_count(); ++index) {
+    const CapacityEstimator& estimator = links_->GetEstimator(index);
+    pb::LinkCapacity capacity = estimator.GetCapacity();
+    capacity.clear_queue_delay_us();  // It would change the record in every slot.
+    const int64_t probed_limit_bps = links_->HasLimit(index) ? capacity.limit_bps() : 0;
+    if (probed_limit_bps == 0) capacity.set_limit_bps(capacity.limit_bps() * kUnknownLimitFactor);
+    if (!links_->IsDeclared(index)) capacity.clear_nominal_bps();
+    const pb::SharedLinkRecord& current = table_[table_indexes_[index]].record;
+    if (current.probed_limit_bps() == probed_limit_bps && current.delivery_limit_bps() == 0 &&
+        current.capacity().SerializeAsString() == capacity.SerializeAsString()) {
+      continue;
+    }
+    pb::SharedLinkRecord record = current;
+    *record.mutable_capacity() = capacity;
+    record.set_probed_limit_bps(probed_limit_bps);
+    record.clear_delivery_limit_bps();
+    record.clear_is_suspected();
+    writer_.PutRecord(record);
+  }
+}
+
+}  // namespace wavelength

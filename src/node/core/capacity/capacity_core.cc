@@ -1,0 +1,201 @@
+#include "node/core/capacity/capacity_core.h"
+
+#include <spdlog/spdlog.h>
+
+#include "capacity/link_rates.h"
+
+namespace wavelength {
+namespace {
+
+// A worker's timer has a resolution of 1 ms and can be as late again. The link must stay busy
+// meanwhile, and its queue must stay near kMinQueueDelay.
+constexpr Duration kPacerBurst = 4ms;
+// A takeover ends sooner, so origins leave the ledger time only of a shard that has stopped.
+constexpr Duration kShardTimeout = 3s;
+// The longest step interval is four cycles, so their mean includes every stream.
+constexpr int kMediaAveragingSlotCount = 4 * kSlotsPerCycle;
+
+}  // namespace
+
+CapacityCommand::CapacityCommand(const pb::NodeCommand& command, Instant arrival_time)
+    : shard(command.shard()),
+      epoch(command.epoch()),
+      ledger_origin(arrival_time - Duration(command.ledger_time_us())),
+      egress_demand(command.egress_demand_bps()),
+      ingress_demand(command.ingress_demand_bps()),
+      batch_spread(std::clamp(Duration(command.batch_spread_us()), 0us, kBatchCycle)) {
+  if (command.has_path_offer()) path_offer = command.path_offer();
+}
+
+CapacityCore::CapacityCore(const pb::NodeHello& hello, double byte_scale, NodePacing pacing,
+                           CapacityEffects& effects)
+    : effects_(effects),
+      batch_clock_(pacing.batch_clock),
+      timestamps_(hello, std::bind_front(&CapacityEffects::SendTimestamp, &effects)) {
+  const auto add_link = [&](LinkDirection direction, LinkPacer& pacer, int64_t wire_bps) {
+    pacer.SetMaxBurst(kPacerBurst);
+    links_.push_back({direction,
+                      pacer,
+                      {LinkKind::kNode, ConvertWireRateToGoodput(Rate(wire_bps)), byte_scale}});
+    return links_.back().estimator.GetCapacity();
+  };
+  capacity_.set_version(1);
+  *capacity_.mutable_egress() =
+      add_link(LinkDirection::kEgress, *pacing.egress, hello.configured_egress_bps());
+  if (pacing.ingress == nullptr) {
+    path_reporter_.emplace(effects);
+    return;
+  }
+  *capacity_.mutable_ingress() =
+      add_link(LinkDirection::kIngress, *pacing.ingress, hello.configured_ingress_bps());
+}
+
+void CapacityCore::HandleCommand(const CapacityCommand& command, Instant now) {
+  Shard& shard = shards_.try_emplace(command.shard, Shard{command}).first->second;
+  // A ControllerSession keeps the ledger time of a former leader, which a restarted node lacks.
+  if (std::exchange(shard.command, command).epoch != command.epoch) shard.delay_filter = {};
+  shard.command_time = now;
+  ledger_origins_[command.shard] =
+      command.ledger_origin -
+      shard.delay_filter.AddSample(command.ledger_origin.time_since_epoch(), now);
+  if (path_reporter_ && command.path_offer)
+    path_reporter_->HandleOffer(command.shard, *command.path_offer, now);
+  // This shard, at the latest, is running.
+  const auto lowest = std::ranges::find_if(
+      shards_, [&](const auto& entry) { return entry.second.command_time > now - kShardTimeout; });
+  cycle_origin_ = ledger_origins_.at(lowest->first);
+  if (batch_clock_ != nullptr) batch_clock_->SetTiming({cycle_origin_, command.batch_spread});
+}
+
+TimestampMessage CapacityCore::MakeReply(TimestampMessage request, Instant arrival_time,
+                                         Instant now) const {
+  request.is_reply = true;
+  request.request_arrival_time = arrival_time;
+  request.reply_time = now;
+  request.ingress_delay = path_reporter_ ? 0us : links_.back().lasting_delay.GetDelay();
+  return request;
+}
+
+void CapacityCore::HandleReply(const TimestampMessage& reply, Instant arrival_time) {
+  const auto delays = timestamps_.HandleReply(reply, arrival_time);
+  if (!delays) return;
+  for (Link& link : links_) {
+    const Duration delay =
+        link.direction == LinkDirection::kEgress ? delays->outbound : delays->inbound;
+    link.slot_delay = std::min(delay, link.slot_delay.value_or(delay));
+  }
+  if (path_reporter_ && !delays->region.empty())
+    path_reporter_->AddQueueDelay(delays->region, delays->outbound, reply.ingress_delay);
+}
+
+Instant CapacityCore::Flush(Instant now) {
+  const bool ends_slot = now >= slot_end_time_;
+  if (ends_slot) EndSlot(now);
+  const bool is_measuring_drop =
+      std::ranges::any_of(links_, [](Link& link) { return link.estimator.is_measuring_drop(); });
+  // Before the padding, which would delay it.
+  if (ends_slot || (is_measuring_drop && now >= timestamp_time_ + kPaddingInterval)) {
+    timestamp_time_ = now;
+    timestamps_.SendToNextPeer(now);
+    if (ends_slot) timestamps_.SendToEachRegion(now);
+  }
+  Instant next_time = slot_end_time_;
+  if (is_measuring_drop) next_time = std::min(next_time, timestamp_time_ + kPaddingInterval);
+  if (path_reporter_) {
+    LinkPacer& pacer = links_.front().pacer;
+    // Media has priority, and keeps the pacer busy while any waits.
+    const bool is_ready = pacer.IsIdleBy(now + kPaddingInterval / 2);
+    const auto send_padding = [&](const std::string& region, Bytes size) {
+      if (!is_ready || !pacer.IsIdleBy(now + 2 * kPaddingInterval)) return;
+      pacer.ConsumeBytes(size, now);
+      effects_.SendPathPadding(region, size);
+    };
+    next_time = std::min(next_time, path_reporter_->SendPadding(now, send_padding));
+  }
+  for (Link& link : links_) next_time = std::min(next_time, SendPadding(link, now));
+  return next_time;
+}
+
+void CapacityCore::EndSlot(Instant now) {
+  const int64_t slot = (now - cycle_origin_ + kSlotTime / 4) / kSlotTime;
+  slot_end_time_ = cycle_origin_ + kSlotTime * (slot + 1);
+  const bool starts_cycle = std::exchange(cycle_, slot / kSlotsPerCycle) != slot / kSlotsPerCycle;
+  for (Link& link : links_) {
+    ReadSlot(link);
+    // Each shard extrapolates its demand from its share to the whole link.
+    Rate demand;
+    for (const auto& [index, shard] : shards_) {
+      demand =
+          std::max(demand, link.direction == LinkDirection::kEgress ? shard.command.egress_demand
+                                                                    : shard.command.ingress_demand);
+    }
+    link.estimator.SetDemand(demand, now);
+    if (starts_cycle) link.estimator.StartCycle(now);
+    link.pacer.SetRate(link.estimator.GetPacingRate(now));
+  }
+  if (path_reporter_ && !shards_.empty()) {
+    const Link& egress = links_.front();
+    path_reporter_->HandleReading(*egress.reading, cycle_origin_, ledger_origins_,
+                                  egress.lasting_delay.GetDelay());
+  }
+  ReportCapacity();
+}
+
+void CapacityCore::ReadSlot(Link& link) {
+  const std::optional<LinkReading> last =
+      std::exchange(link.reading, effects_.ReadLink(link.direction));
+  const Bytes consumed_size = link.pacer.GetConsumedSize();
+  const Bytes submitted = consumed_size - std::exchange(link.slot_consumed_size, consumed_size);
+  const std::optional<Duration> delay = std::exchange(link.slot_delay, std::nullopt);
+  if (delay) link.lasting_delay.AddSlot(*delay);
+  if (!last || link.reading->time <= last->time) return;
+  const Duration duration = link.reading->time - last->time;
+  const Bytes media = link.reading->totals.media - last->totals.media;
+  const Bytes padding = link.reading->totals.padding - last->totals.padding;
+  link.media_rate += (media / duration - link.media_rate) / kMediaAveragingSlotCount;
+  link.estimator.AddSlot({link.reading->time, duration, media + padding, submitted, delay});
+  spdlog::trace(
+      "{} slot: time_us {} duration_us {} media {} padding {} submitted {} delay_us {} "
+      "target_bps {} measured_bps {} limit_bps {} measuring {:d}",
+      link.direction == LinkDirection::kEgress ? "egress" : "ingress",
+      (link.reading->time - cycle_origin_).count(), duration.count(), media.count(),
+      padding.count(), submitted.count(), delay.value_or(-1us).count(),
+      link.estimator.target().count(), link.estimator.measured().count(),
+      link.estimator.limit().count(), link.estimator.is_measuring_drop());
+}
+
+Instant CapacityCore::SendPadding(Link& link, Instant now) {
+  const std::optional<LinkOffer> offer = link.estimator.GetOffer(now);
+  if (!offer) return Instant::max();
+  const Bytes consumed_size = link.pacer.GetConsumedSize();
+  link.account.AddMedia(consumed_size - std::exchange(link.counted_size, consumed_size));
+  if (std::exchange(link.offer_start_time, offer->start_time) != offer->start_time) {
+    // An origin's batch begins with the arrival of the relays' reads.
+    const Duration media_delay = path_reporter_ ? 2 * kSlotTime : kSlotTime;
+    link.account.StartOffer(offer->rate, offer->is_immediate ? 0us : media_delay, now);
+  }
+  const Bytes size = link.account.TakePadding(offer->rate, now);
+  if (size > 0_B && link.pacer.IsIdleBy(now + kPaddingInterval)) {
+    link.pacer.ConsumeBytes(size, now);
+    link.counted_size += size;
+    effects_.TransferPadding(link.direction, size);
+  }
+  return link.account.GetNextPaddingTime(offer->rate);
+}
+
+void CapacityCore::ReportCapacity() {
+  bool has_changed = false;
+  for (const Link& link : links_) {
+    pb::LinkCapacity& reported = link.direction == LinkDirection::kEgress
+                                     ? *capacity_.mutable_egress()
+                                     : *capacity_.mutable_ingress();
+    const pb::LinkCapacity former = std::exchange(reported, link.estimator.GetCapacity());
+    reported.set_used_bps(link.media_rate.count());
+    has_changed |= reported.limit_bps() != former.limit_bps() ||
+                   reported.measured_bps() != former.measured_bps();
+  }
+  if (has_changed) capacity_.set_version(capacity_.version() + 1);
+  effects_.ReportCapacity(capacity_);
+}
+
+}  // namespace wavelength

@@ -1,0 +1,164 @@
+#include "capacity/media/capacity_estimator.h"
+
+#include <gtest/gtest.h>
+
+#include "capacity/link_rates.h"
+#include "capacity/media/batch_cycle.h"
+
+namespace wavelength {
+namespace {
+
+constexpr Rate kLinkRate = 1000_Mbps;
+constexpr Rate kUsableRate = 970_Mbps;
+
+// A node that sends its media in paced batches through a link with a queue of 50 ms.
+class CapacityEstimatorTest : public testing::Test {
+ protected:
+  void RunSlot() {
+    if (slot_count_++ % kSlotsPerCycle == 0) {
+      estimator_.StartCycle(now_);
+      waiting_media_ += media_rate_ * kBatchCycle;
+    }
+    estimator_.SetDemand(demand_, now_);
+    const Bytes paced_size = std::min(estimator_.GetPacingRate(now_), sender_rate_) * kSlotTime;
+    const Bytes media = std::min(waiting_media_, paced_size);
+    const Bytes offered_size = estimator_.GetOffer(now_).value_or(LinkOffer()).rate * kSlotTime;
+    const Bytes submitted = std::clamp(offered_size, media, paced_size);
+    waiting_media_ -= media;
+    padding_ += submitted - media;
+    const Bytes delivered = std::min(backlog_ + submitted, capacity_ * kSlotTime);
+    backlog_ += submitted - delivered;
+    now_ += kSlotTime;
+    const Duration delay = std::min<Duration>(backlog_ / capacity_, 50ms) + added_delay_;
+    estimator_.AddSlot({now_, kSlotTime, delivered, submitted, delay});
+  }
+
+  void RunFor(Duration duration) {
+    for (const Instant end_time = now_ + duration; now_ < end_time;) RunSlot();
+  }
+
+  // Returns the time until the limit changes, or `timeout`.
+  Duration RunUntilLimitChanges(Duration timeout) {
+    const Instant start_time = now_;
+    const Rate limit = estimator_.limit();
+    while (now_ < start_time + timeout && estimator_.limit() == limit) RunSlot();
+    return now_ - start_time;
+  }
+
+  void StartLoad(Rate demand, Rate media_rate) {
+    demand_ = demand;
+    media_rate_ = media_rate;
+    RunFor(10 * kBatchCycle);
+    padding_ = 0_B;
+  }
+
+  CapacityEstimator estimator_{LinkKind::kNode, kLinkRate, /*byte_scale=*/1};
+  Rate capacity_ = kLinkRate;
+  Rate sender_rate_ = 100_Gbps;  // What the node's CPU time permits.
+  Rate demand_;
+  Rate media_rate_;
+  Duration added_delay_{};
+  Instant now_{100s};
+  int slot_count_ = 0;
+  Bytes waiting_media_;
+  Bytes backlog_;
+  Bytes padding_;
+};
+
+// The parameter is the slot of the cycle in which the link drops.
+class DropPhaseTest : public CapacityEstimatorTest, public testing::WithParamInterface<int> {};
+INSTANTIATE_TEST_SUITE_P(AllSlots, DropPhaseTest, testing::Range(0, 2 * kSlotsPerCycle));
+
+TEST_F(CapacityEstimatorTest, ALinkHasNoMeasuredRateBeforeItsFirstProof) {
+  EXPECT_EQ(estimator_.GetCapacity().measured_bps(), 0);
+  EXPECT_EQ(Rate(estimator_.GetCapacity().limit_bps()), kUsableRate);
+}
+
+TEST_F(CapacityEstimatorTest, MediaAloneProvesALoadedLink) {
+  StartLoad(kUsableRate, 700_Mbps);
+  for (int count = 0; count < 500; ++count) {
+    RunSlot();
+    ASSERT_EQ(estimator_.measured(), kUsableRate);
+  }
+  EXPECT_EQ(padding_, 0_B);
+}
+
+TEST_F(CapacityEstimatorTest, PaddingTakesUnderFourPercentOfAnIdleLink) {
+  StartLoad(Rate(), Rate());
+  RunFor(10s);
+  EXPECT_GE(estimator_.measured(), 150_Mbps);
+  EXPECT_LT(padding_, (kLinkRate * 10s).ScaleBy(0.04));
+}
+
+TEST_F(CapacityEstimatorTest, TheMeasuredRateLeadsAGrowingDemandWithoutMedia) {
+  StartLoad(Rate(), Rate());
+  for (; demand_ < kUsableRate; demand_ += 400_Mbps / (1s / kSlotTime)) {
+    ASSERT_GE(estimator_.measured(), demand_);
+    RunSlot();
+  }
+}
+
+TEST_P(DropPhaseTest, ADropUnderLoadIsMeasuredWithin600Ms) {
+  StartLoad(kUsableRate, 700_Mbps);
+  RunFor(kSlotTime * GetParam());
+  capacity_ = 600_Mbps;
+  EXPECT_LE(RunUntilLimitChanges(2s), 600ms);
+  EXPECT_NEAR(estimator_.limit() / capacity_, 1, 0.01);
+  EXPECT_LE(estimator_.measured(), capacity_);
+}
+
+TEST_P(DropPhaseTest, ADropThatOnlyTheReservationsExceedIsMeasuredWithin900Ms) {
+  StartLoad(700_Mbps, Rate());
+  RunFor(kSlotTime * GetParam());
+  capacity_ = 600_Mbps;
+  EXPECT_LE(RunUntilLimitChanges(2s), 900ms);
+  EXPECT_NEAR(estimator_.limit() / capacity_, 1, 0.01);
+}
+
+TEST_F(CapacityEstimatorTest, ABurstOfDemandOnADroppedIdleLinkIsNeverProven) {
+  capacity_ = 600_Mbps;
+  StartLoad(Rate(), Rate());
+  demand_ = kUsableRate;
+  for (int count = 0; count < 500; ++count) {
+    RunSlot();
+    ASSERT_LE(estimator_.measured(), capacity_);
+  }
+  EXPECT_NEAR(estimator_.limit() / capacity_, 1, 0.01);
+}
+
+TEST_F(CapacityEstimatorTest, AShortfallWithoutAQueueLowersOnlyTheMeasuredRate) {
+  StartLoad(kUsableRate, 700_Mbps);
+  sender_rate_ = 300_Mbps;
+  RunFor(1s);
+  EXPECT_LE(estimator_.measured(), sender_rate_);
+  RunFor(10s);
+  EXPECT_EQ(estimator_.limit(), kLinkRate);
+}
+
+TEST_F(CapacityEstimatorTest, ALongerRouteIsNoDrop) {
+  StartLoad(400_Mbps, 200_Mbps);
+  added_delay_ = 15ms;
+  EXPECT_EQ(RunUntilLimitChanges(10s), 10s);
+}
+
+TEST_F(CapacityEstimatorTest, TheLimitRisesInOneStepAfterTheHoldDown) {
+  StartLoad(kUsableRate, 700_Mbps);
+  capacity_ = 200_Mbps;
+  RunUntilLimitChanges(2s);
+  media_rate_ = 100_Mbps;
+  EXPECT_EQ(RunUntilLimitChanges(20s), 20s);
+  capacity_ = kLinkRate;
+  const Duration recovery_time = RunUntilLimitChanges(20s);
+  EXPECT_GE(recovery_time, 4s);
+  EXPECT_LE(recovery_time, 6s);
+  EXPECT_EQ(estimator_.limit(), kLinkRate);
+}
+
+TEST_F(CapacityEstimatorTest, ProofsExpireWithinASecondWithoutSlots) {
+  StartLoad(kUsableRate, 700_Mbps);
+  estimator_.ExpireProofs(now_ + 800ms);
+  EXPECT_EQ(estimator_.measured(), Rate());
+}
+
+}  // namespace
+}  // namespace wavelength
