@@ -19,10 +19,10 @@ void PrintCalls(std::string_view heading, const boost::json::object& calls) {
 }
 
 Status RunAndPrint(const std::string& scenario_file, const std::string& output_directory,
-                   bool uses_device_connections) {
+                   CallPath call_path) {
   WL_ASSIGN_OR_RETURN(const Scenario scenario, LoadScenario(scenario_file));
   WL_ASSIGN_OR_RETURN(const auto report,
-                      RunControlPlaneBench(scenario, output_directory, uses_device_connections));
+                      RunControlPlaneBench(scenario, output_directory, call_path));
   PrintCalls("In the window", report.at("calls").as_object());
   PrintCalls("Within 3 s of a fault", report.at("calls_during_recovery").as_object());
   for (const char* key :
@@ -42,9 +42,14 @@ CommandAction ConfigureBenchControl(CLI::App& command) {
   const CLI::Option* devices =
       command.add_flag("--device-connections")
           ->description("Open a connection for each viewer's action, and never close it");
+  const CLI::Option* relays = command.add_flag("--relay-calls")
+                                  ->description("Pass the calls to the leader as relays do")
+                                  ->excludes("--device-connections");
   return [=] {
-    return RunAndPrint(scenario->as<std::string>(), output->as<std::string>(),
-                       devices->count() > 0);
+    CallPath call_path = CallPath::kSharedConnections;
+    if (devices->count() > 0) call_path = CallPath::kDeviceConnections;
+    if (relays->count() > 0) call_path = CallPath::kRelays;
+    return RunAndPrint(scenario->as<std::string>(), output->as<std::string>(), call_path);
   };
 }
 

@@ -1,1 +1,1 @@
-wavelength_add_module(testbed MODULES base capacity checker client net node scenario)
+wavelength_add_module(testbed MODULES base capacity checker client net node relay scenario)

@@ -37,6 +37,23 @@ def test_devices_play_and_fail_over_on_tls_connections_of_their_own(tmp_path):
     assert not any(name.endswith("error") for name in calls)
 
 
+def test_relays_pass_calls_across_a_takeover(tmp_path):
+    scenario_file = tmp_path / "scenario.toml"
+    scenario_file.write_text(format_toml({
+        "duration_s": 5, "measurement_window_s": [0, 5],
+        "catalog": CATALOG,
+        "network": {"tls": True},
+        "load": {"plays_per_second": 15, "early_stop_fraction": 1, "mean_watch_s": 3},
+        "fault": [{"at_s": 2, "action": "kill", "target": "controller-leader:region-0"},
+                  {"at_s": 4, "action": "kill", "target": "relay-0"}]}))
+    run_wavelength("bench-control", scenario_file, "--relay-calls", "--output", tmp_path)
+    report = json.loads((tmp_path / "report.json").read_text())
+    calls = report["calls"].keys() | report["calls_during_recovery"].keys()
+    assert {"play ok", "stop ok", "failover ok"} <= calls
+    assert "locate ok" not in calls
+    assert report["shards"][0]["epoch"] > 1
+
+
 def test_devices_connect_past_the_descriptor_limit_of_the_load_generator(tmp_path):
     scenario_file = tmp_path / "scenario.toml"
     scenario_file.write_text(format_toml({

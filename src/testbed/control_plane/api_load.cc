@@ -2,6 +2,7 @@
 
 #include "protocol/tokens.h"
 #include "scenario/viewer_commands.h"
+#include "testbed/control_plane/relay_callers.h"
 
 namespace wavelength {
 namespace {
@@ -102,7 +103,7 @@ Task<bool> ApiLoad::ExecuteRequest(Viewer& viewer, ViewerRequest request,
                                    DeviceConnection* device) {
   StreamCall call;
   if (request.action == ViewerAction::kPlay) {
-    viewer.shard = cluster_.regions[request.region_index].shard;
+    viewer.region_index = request.region_index;
     viewer.title_index = request.title_index;
     call = MakePlayCall(request, title_durations_[viewer.title_index]);
     call.max_wait = 0s;
@@ -114,7 +115,7 @@ Task<bool> ApiLoad::ExecuteRequest(Viewer& viewer, ViewerRequest request,
   }
   const bool has_succeeded = co_await MeasureCall(viewer, call, request.time, device);
   if (call.kind == StreamCallKind::kStop) co_return false;
-  if (has_succeeded) {
+  if (has_succeeded && options_.relay_callers == nullptr) {
     call.kind = StreamCallKind::kLocate;
     call.playback_index = viewer.playback_index;
     co_await MeasureCall(viewer, call, ReadClock() - start_time_, device);
@@ -122,14 +123,29 @@ Task<bool> ApiLoad::ExecuteRequest(Viewer& viewer, ViewerRequest request,
   co_return !viewer.public_id.empty();
 }
 
+// Like a client, a viewer calls its stream's relay unless it has none or that has failed.
+Task<Result<ApiReply>> ApiLoad::SendCall(const Viewer& viewer, const StreamCall& call,
+                                         const StreamCredentials& credentials,
+                                         DeviceConnection* device) {
+  RelayCallers* relays = options_.relay_callers;
+  if (relays == nullptr)
+    return callers_[cluster_.regions[viewer.region_index].shard].SendCall(call, credentials,
+                                                                          device);
+  const bool has_relay = !viewer.relay.empty() && call.failed_relay.empty();
+  return relays->SendCall(
+      has_relay ? viewer.relay
+                : relays->SelectRelay(viewer.region_index, random_.DrawBits(), call.failed_relay),
+      call, credentials);
+}
+
 Task<bool> ApiLoad::MeasureCall(Viewer& viewer, const StreamCall& call, Duration start_time,
                                 DeviceConnection* device) {
   const StreamCredentials credentials{viewer.public_id, call.viewer};
-  Result<ApiReply> reply = co_await callers_[viewer.shard].SendCall(call, credentials, device);
+  Result<ApiReply> reply = co_await SendCall(viewer, call, credentials, device);
   std::string_view outcome = reply ? "ok" : "error";
   if (reply && reply->stream.problem) outcome = GetReasonName(reply->stream.problem->reason);
   samples_.push_back({start_time, ReadClock() - start_time_ - start_time, outcome, call.kind,
-                      viewer.shard, !call.failed_relay.empty(),
+                      cluster_.regions[viewer.region_index].shard, !call.failed_relay.empty(),
                       ParseStreamId(viewer.public_id).value_or(0)});
   if (reply && !reply->public_id.empty()) {
     viewer.public_id = std::move(reply->public_id);

@@ -4,11 +4,14 @@
 #include <stop_token>
 #include <unordered_map>
 
+#include "base/random.h"
 #include "scenario/fault.h"
 #include "scenario/request_source.h"
 #include "testbed/control_plane/shard_caller.h"
 
 namespace wavelength {
+
+class RelayCallers;
 
 struct CallSample {
   Duration start_time{};  // In scenario time; for a scheduled request, when it was due.
@@ -22,15 +25,17 @@ struct CallSample {
 
 struct ApiLoadOptions {
   int part_count = 1;
+  uint64_t seed = 0;  // Of the choice of relays.
   std::shared_ptr<const TlsContext> tls;
   // Each play, seek, stop and failover opens a DeviceConnection.
   bool uses_device_connections = false;
+  RelayCallers* relay_callers = nullptr;  // If not null, it sends every call.
   std::vector<Fault> relay_faults;  // At each, the viewers of the target report that it has failed.
 };
 
-// One thread's part of a scenario's viewers, who call the controllers and fetch no media. Each play
-// and seek is followed by its redirect. A viewer who vanishes stops instead, and pauses are
-// skipped.
+// One thread's part of a scenario's viewers, who make calls and fetch no media. At a controller,
+// each play and seek is followed by its redirect. A viewer who vanishes stops instead, and pauses
+// are skipped.
 class ApiLoad {
  public:
   // `cluster` and `title_durations` must outlive the load.
@@ -49,7 +54,7 @@ class ApiLoad {
 
   struct Viewer {
     std::string public_id;  // Empty until the admission.
-    uint32_t shard = 0;
+    uint32_t region_index = 0;
     uint32_t title_index = 0;
     uint32_t playback_index = 0;
     std::string relay;
@@ -65,6 +70,8 @@ class ApiLoad {
   Task<> FailOver(Viewer& viewer, Step step, DeviceConnection* device);
   // Returns false once the viewer has no stream.
   Task<bool> ExecuteRequest(Viewer& viewer, ViewerRequest request, DeviceConnection* device);
+  Task<Result<ApiReply>> SendCall(const Viewer& viewer, const StreamCall& call,
+                                  const StreamCredentials& credentials, DeviceConnection* device);
   Task<bool> MeasureCall(Viewer& viewer, const StreamCall& call, Duration start_time,
                          DeviceConnection* device);
 
@@ -72,6 +79,7 @@ class ApiLoad {
   const std::vector<Duration>& title_durations_;
   const ApiLoadOptions options_;
   Instant start_time_;
+  Random random_{options_.seed};
   std::deque<ShardCaller> callers_;  // By shard.
   std::unordered_map<int64_t, Viewer> viewers_;
   std::deque<StreamSocket> abandoned_sockets_;

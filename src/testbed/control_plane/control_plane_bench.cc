@@ -13,9 +13,12 @@
 #include "scenario/scenario_cluster.h"
 #include "testbed/bench/usage_meter.h"
 #include "testbed/cluster/cluster_queries.h"
+#include "testbed/cluster/cluster_setup.h"
 #include "testbed/cluster/fault_injector.h"
 #include "testbed/cluster/interruption.h"
 #include "testbed/control_plane/call_report.h"
+#include "testbed/control_plane/relay_callers.h"
+#include "testbed/init/host_directories.h"
 
 namespace wavelength {
 namespace {
@@ -88,21 +91,20 @@ Result<std::string> FetchLastCause(ClusterClient& client, StreamId id) {
 }
 
 Result<boost::json::object> MeasureCluster(const Scenario& scenario, LocalCluster& cluster,
-                                           bool uses_device_connections) {
+                                           ApiLoadOptions options) {
   WL_ASSIGN_OR_RETURN(const auto title_durations, ListTitleDurations(scenario));
   WL_ASSIGN_OR_RETURN(const auto source, OpenRequestSource(scenario));
   std::vector<std::deque<ViewerRequest>> requests(kLoadThreadCount);
   while (const std::optional<ViewerRequest> request = source->ReadNext()) {
     requests[static_cast<uint64_t>(request->viewer) % kLoadThreadCount].push_back(*request);
   }
-  ApiLoadOptions options{.part_count = kLoadThreadCount,
-                         .uses_device_connections = uses_device_connections};
   std::ranges::copy_if(scenario.faults, std::back_inserter(options.relay_faults), IsRelayKill);
   const Instant start_time = ReadClock() + kLoadStartDelay;
   std::stop_source cancellation;
   const auto run_part = [&](int index) {
     const ThreadCryptoContext crypto_context;
     ApiLoadOptions part_options = options;
+    part_options.seed = DeriveSeed(scenario.seed, index);
     if (cluster.tls()) part_options.tls = TlsContext::Load(cluster.GetCaFile()).value();
     ApiLoad load(cluster.config(), title_durations, std::move(part_options));
     return RunBlocking(load.Run(std::move(requests[index]), start_time, cancellation.get_token()));
@@ -136,7 +138,7 @@ Result<boost::json::object> MeasureCluster(const Scenario& scenario, LocalCluste
 
 Result<boost::json::object> RunControlPlaneBench(const Scenario& scenario,
                                                  const std::filesystem::path& output_directory,
-                                                 bool uses_device_connections) {
+                                                 CallPath call_path) {
   WL_RETURN_IF_ERROR(ValidateFaults(scenario));
   LocalClusterOptions options{.config = DescribeScenarioCluster(scenario),
                               .log_directory = output_directory / "logs",
@@ -149,8 +151,18 @@ Result<boost::json::object> RunControlPlaneBench(const Scenario& scenario,
   options.state_directory = std::filesystem::absolute(state_directory.path());
   WL_ASSIGN_OR_RETURN(const auto cluster, LocalCluster::Start(std::move(options)));
   WL_RETURN_IF_ERROR(WaitUntilAdmitting(*cluster));
-  WL_ASSIGN_OR_RETURN(boost::json::object report,
-                      MeasureCluster(scenario, *cluster, uses_device_connections));
+  std::unique_ptr<RelayCallers> relay_callers;
+  if (call_path == CallPath::kRelays) {
+    std::filesystem::path directory = std::filesystem::absolute(state_directory.path());
+    if (cluster->tls())
+      directory = GetHostDirectory(directory, cluster->config().controllers[0].host);
+    WL_ASSIGN_OR_RETURN(relay_callers, RelayCallers::Start(directory / kClusterConfigFileName));
+  }
+  const ApiLoadOptions load_options{
+      .part_count = kLoadThreadCount,
+      .uses_device_connections = call_path == CallPath::kDeviceConnections,
+      .relay_callers = relay_callers.get()};
+  WL_ASSIGN_OR_RETURN(boost::json::object report, MeasureCluster(scenario, *cluster, load_options));
   WL_RETURN_IF_ERROR(WriteFileAtomically(output_directory / "report.json", FormatJson(report)));
   return report;
 }
