@@ -10,7 +10,7 @@ requests into a backlog, `check` did not finish, and the table of where the time
 | How hosts get commands | A driver with `ssh` only; an agent on each host; steps that are the same command on every host | Steps, which `run` calls through a remote shell. Some environments only run one command on all machines. Hosts exchange plain files over HTTP, never commands |
 | The start time | Chosen by the caller; chosen by one host once all have reported and every link is measured | The second. A command can reach a host a minute late |
 | Stale files of an earlier run | Delete them in `stop`; a label for each run | A label. Deleting races with hosts that still read them |
-| Killing the leader | Ask at the fault's time; ask 1.5 s earlier | Earlier. A standby with a late timer could have taken over already, and would die too |
+| Killing the leader | Ask at the fault's time; ask until 0.5 s before it | Before it. A standby with a late timer could have taken over already, and would die too |
 | The catalog, 950 core-seconds | One 8-core host, 120 s by calculation; its 30 files on the relay and load hosts, about 15 s by calculation | In parts, with several builders for each file when there are more hosts than files |
 | When `check` runs | While the controllers run; from a saved log | From a saved log, so that the next run can start, or all machines but one be returned |
 
@@ -35,3 +35,15 @@ takes a quarter of the CPU time off the main thread. For 8 cores, 41 + 52 / 8 gi
 
 What remains on one thread is memory traffic: a reservation changes 23 series of about 430 samples, 13 of them for the failure of its relay or origin.
 Keeping only an upper bound of those 13, and building a series when its bound fails, would save that on a cluster with room but cost more on a full one. It was not tried.
+
+## Rehearsals
+
+On loopback, 32 addresses stood for hosts, with 43 nodes on 3 cores. With 612 viewers, a relay kill and a leader kill, all played and nothing was violated.
+
+With 2,000 plays in the first second and 16 load processes, the cores were saturated and only 640 plays were admitted in 34 s. Handshakes took about 1.3 cores, so most were wasted.
+The leader then did not answer its one query in 1 s, and was not killed. The script reported that, and now asks for 10 s and uses the last answer.
+
+## Not done
+
+- `simulate` and `plan` do not retry refused plays.
+- Between hosts, no fault cuts the network or changes a link's rate.

@@ -1,5 +1,6 @@
 """Applies a scenario's faults to the nodes of one host, on that host's clock."""
 
+import itertools
 import json
 import shutil
 import signal
@@ -7,15 +8,16 @@ import time
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
-from hosts.host import Node, Run, sleep_until
+from hosts.host import POLL_INTERVAL_S, Node, Run, sleep_until
 from hosts.layout import RunError
 from hosts.scenario_file import Table, list_faults
 
 ACTIONS = ["kill", "restart", "pause", "resume"]
-# A node is asked this long before a fault whether it leads. If it were asked at the fault's time on
-# a host with a late clock, it could already have succeeded the leader, and would fail too.
-LEADER_QUERY_LEAD_S = 1.5
-LEADER_QUERY_TIMEOUT_S = 1.0
+# A node is asked whether it leads until this long before a fault. If it were asked at the fault's
+# time on a host with a late clock, it could already have succeeded the leader, and would fail too.
+LEADER_QUERY_LEAD_S = 0.5
+# An overloaded leader answers late, so the queries last this long, and the last answer counts.
+LEADER_QUERY_DURATION_S = 10
 
 
 def validate_faults(scenario: Table, source: Path) -> None:
@@ -25,21 +27,33 @@ def validate_faults(scenario: Table, source: Path) -> None:
                            f"the actions are {', '.join(ACTIONS)}, with a kept or an empty disk")
 
 
-def is_leader(run: Run, node: Node) -> bool:
+def is_leader(run: Run, node: Node, end_unix_s: float) -> bool:
+    """Asks at least once, and then until `end_unix_s`."""
     target = "/v1/leader" if node.role == "controller" else "/v1/store/state"
-    state = json.loads(run.fetch_node_body(node, target, LEADER_QUERY_TIMEOUT_S) or "{}")
-    return bool(state.get("leader") == node.name or state.get("is_leader"))
+    state: Table = {}
+    while True:
+        timeout_s = max(end_unix_s - time.time(), LEADER_QUERY_LEAD_S)
+        if body := run.fetch_node_body(node, target, timeout_s):
+            state = json.loads(body)
+        if time.time() + POLL_INTERVAL_S > end_unix_s:
+            return bool(state.get("leader") == node.name or state.get("is_leader"))
+        time.sleep(POLL_INTERVAL_S)
 
 
 def find_targets(run: Run, fault: Table, start_unix_s: float) -> list[Node]:
+    """Call after the previous fault, so that no answer from before it counts."""
     role, is_leader_target, region_suffix = fault["target"].partition("-leader")
     if not is_leader_target:
         return [node for node in run.list_nodes(host=run.host.name)
                 if fault["target"] in ("all", f"{node.role}s", node.name)]
-    sleep_until(start_unix_s + fault["at_s"] - LEADER_QUERY_LEAD_S)
+    end_unix_s = start_unix_s + fault["at_s"] - LEADER_QUERY_LEAD_S
+    sleep_until(end_unix_s - LEADER_QUERY_DURATION_S)
     shards = {f":{region['name']}": region.get("shard", 0) for region in run.config["region"]}
-    return [node for node in run.list_nodes(role, run.host.name)
-            if node.shard == shards.get(region_suffix, 0) and is_leader(run, node)]
+    nodes = [node for node in run.list_nodes(role, run.host.name)
+             if node.shard == shards.get(region_suffix, 0)]
+    with ThreadPoolExecutor() as executor:
+        answers = executor.map(lambda node: is_leader(run, node, end_unix_s), nodes)
+        return list(itertools.compress(nodes, answers))
 
 
 def apply_fault(run: Run, action: str, node: Node, erases_disk: bool) -> None:
@@ -59,17 +73,14 @@ def apply_faults(run: Run, start_unix_s: float) -> None:
     faults = list_faults(run.scenario)
     applied_faults: list[Table] = []
     previous_targets: dict[str, list[Node]] = {}
-    with ThreadPoolExecutor(1) as executor:
-        targets = executor.map(lambda fault: find_targets(run, fault, start_unix_s), faults)
-        for fault, nodes in zip(faults, targets):
-            action = fault["action"].lower()
-            if action in ("restart", "resume"):
-                nodes = previous_targets.get(fault["target"], nodes)
-            previous_targets[fault["target"]] = nodes
-            sleep_until(start_unix_s + fault["at_s"])
-            for node in nodes:
-                time_s = round(time.time() - start_unix_s, 6)
-                apply_fault(run, action, node, fault.get("disk", "").lower() == "empty")
-                applied_faults.append({**fault, "at_s": time_s, "target": node.name,
-                                       "index": faults.index(fault)})
-            run.publish_json("faults.json", applied_faults)
+    for fault in faults:
+        action = fault["action"].lower()
+        if action not in ("restart", "resume") or fault["target"] not in previous_targets:
+            previous_targets[fault["target"]] = find_targets(run, fault, start_unix_s)
+        sleep_until(start_unix_s + fault["at_s"])
+        for node in previous_targets[fault["target"]]:
+            time_s = round(time.time() - start_unix_s, 6)
+            apply_fault(run, action, node, fault.get("disk", "").lower() == "empty")
+            applied_faults.append({**fault, "at_s": time_s, "target": node.name,
+                                   "index": faults.index(fault)})
+        run.publish_json("faults.json", applied_faults)
