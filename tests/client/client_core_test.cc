@@ -236,6 +236,22 @@ TEST_F(ClientCoreTest, StartsWhenItsBurstArrivesAndNeedsNoBackpressureWithinTheC
   EXPECT_FALSE(core.is_behind_relay());
 }
 
+TEST_F(ClientCoreTest, FullBufferBehindTheRelayHasSpaceForTheKeepalivesOfAResume) {
+  core.Start(now);
+  SendReply(MakeAdmission());
+  SendReply({.relay = "relay-0"});
+  core.HandleMediaResponse(-1ms, now, now, /*burst_end_offset=*/kFrameSize * 10);
+  AdvanceClock(300ms);
+  DeliverFrames(49);
+  ASSERT_TRUE(core.is_behind_relay());
+  core.HandleMediaData(core.GetFreeSpace(), {}, /*rendition=*/0, now);
+  core.Pause(now);
+  core.Resume(now);
+  AcceptConnection(-400ms);
+  core.HandleMediaData(1_B, {}, /*rendition=*/0, now);
+  EXPECT_THAT(event_times[kOverflow], IsEmpty());
+}
+
 TEST_F(ClientCoreTest, StallDuringAReconnectionEndsOnTheSameConnection) {
   StartPlayback(5);
   AdvanceClock(400ms);

@@ -30,6 +30,10 @@ constexpr Duration kStartupReplanInterval = 3s;
 // Another call and another connection would exceed the bound of a failover.
 constexpr Duration kRebufferTimeout = kFailoverGuardTime;
 
+// While the next plan waits for space in a full buffer, its relay sends a byte every 0.4 s as a
+// keepalive. A client that limits its reads leaves space for 25 s of those.
+constexpr Bytes kKeepaliveHeadroom = 64_B;
+
 // A controller answers a call only if the list of relays is out of date. It sends a new list at
 // most this often, which is a tenth of the rate of heartbeats.
 constexpr Duration kRelayRefreshInterval = 10 * kViewerHeartbeatInterval;
@@ -348,6 +352,11 @@ Instant ClientCore::GetNextDeadline() const {
   const Instant silence_deadline = has_connection() ? silence_deadline_ : Instant::max();
   return std::min({silence_deadline, silence_query_time_, playout_.GetNextDeadline(),
                    retrier_.next_attempt_time(), relay_heartbeat_time_.value_or(Instant::max())});
+}
+
+Bytes ClientCore::GetFreeSpace() const {
+  const Bytes headroom = playout_.HasVideoFor(kMinGuardTime) ? kKeepaliveHeadroom : 0_B;
+  return std::max(request_.buffer_size - headroom - buffer().level(), 0_B);
 }
 
 void ClientCore::HandlePlayoutEvent(ClientEventKind kind, Instant time) { ReportEvent(kind, time); }

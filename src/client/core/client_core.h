@@ -52,7 +52,7 @@ class ClientCore final : private PlayoutListener {
 
   // Brings buffer() up to date, as every other call does.
   void AdvancePlayout(Instant now);
-  Bytes GetFreeSpace() const { return std::max(request_.buffer_size - buffer().level(), 0_B); }
+  Bytes GetFreeSpace() const;
   const PlayoutBuffer& buffer() const { return playout_.buffer(); }
   const ClientTimeouts& timeouts() const { return timeouts_; }
   bool AwaitsReply(const CallAttempt& attempt) const { return retrier_.IsCurrent(attempt); }
