@@ -30,7 +30,8 @@ One run each, on virtual CPUs with about 10% steal, whose time compilers also us
 | Vectorized sums; only future samples; each schedule decoded once; paths and node lookups cached; titles loaded in parallel | 2 | 75 | 84 | Not measured |
 | Reservations sampled in parallel, 512 at a time | 2; 3 | 76; 70 | 95; 93 | 41 |
 
-The three versions wrote the same `report.json`, byte for byte. The first five changes were not timed singly. The last gains nothing on two busy cores, and was kept because it
+The three versions wrote the same `report.json`, byte for byte. With lower link rates in the scenario, the first and the last both found 5,046 violations, and only two pairs
+of descriptions with equal times changed their order. The first five changes were not timed singly. The last gains nothing on two busy cores, and was kept because it
 takes a quarter of the CPU time off the main thread. For 8 cores, 41 + 52 / 8 gives 48 s for this history, or 31 s for 350,000 plays; that is a calculation.
 
 What remains on one thread is memory traffic: a reservation changes 23 series of about 430 samples, 13 of them for the failure of its relay or origin.
@@ -45,5 +46,7 @@ The leader then did not answer its one query in 1 s, and was not killed. The scr
 
 ## Not done
 
+- The load generator is no cheaper. A profile of 100 plays a second shows 1.8 ms for each TLS handshake, two thirds of it in libcrypto, and about 0.08 cores for 1,000 playing viewers.
+  So a burst of 1,875 plays for each process takes it over 3 s. First compare `sent_to_connected` and `viewers/play-handshakes` in a burst at the full size.
 - `simulate` and `plan` do not retry refused plays.
 - Between hosts, no fault cuts the network or changes a link's rate.
