@@ -105,7 +105,27 @@ TEST_F(ClientRelayCallTest, AsksTheBackupRelayAboutASilenceAndFailsOverToIt) {
   SendReply({.is_connected = false});
   EXPECT_EQ(GetLastCall().failed_relay, "relay-0");
   EXPECT_EQ(GetLastRelay(), "https://relay-1");
+  EXPECT_THAT(preconnected_urls, IsEmpty());
   EXPECT_TRUE(GetLastAttempt().requests_media);
+}
+
+TEST_F(ClientRelayCallTest, DistantClientHedgesAFailoverOnlyAfterItsHandshakes) {
+  ConnectDistantClient(*this, /*round_trip=*/60ms);
+  core.HandleMediaFailure(MediaFailure::kConnectionLost, now);
+  const Instant failure_time = now;
+  AdvanceToNextCall();
+  EXPECT_EQ(now - failure_time, 150ms + 4 * 60ms);
+}
+
+TEST_F(ClientRelayCallTest, DistantClientConnectsForItsFailoverWhileItAsksAboutASilence) {
+  core.Start(now);
+  AdvanceClock(180ms);
+  SendReply(MakeLocatedAdmission());
+  core.HandleMediaResponse(-kStartupDelay, now - 60ms, now);
+  DeliverFrames(40);
+  AdvanceToNextCall();
+  ASSERT_EQ(GetLastCall().kind, StreamCallKind::kHeartbeat);
+  EXPECT_THAT(preconnected_urls, ElementsAre("https://relay-1"));
 }
 
 TEST_F(ClientRelayCallTest, HedgesAPlayAtAnotherRelayAndCancelsTheLoser) {

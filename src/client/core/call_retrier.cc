@@ -84,7 +84,9 @@ void CallRetrier::ScheduleHedge(Instant now) {
   if (retry_server_ && last_refusal_->reason == ProblemReason::kOverloaded) return;
   if (pending_attempts_.size() >= std::min(servers_.size(), kMaxPendingAttemptCount)) return;
   is_next_attempt_hedge_ = true;
-  next_attempt_time_ = now + long_poll_duration_ + timeouts_.GetCallHedgeDelay(*kind_) +
+  const bool is_at_relay = pending_attempts_.back().server.is_relay();
+  next_attempt_time_ = now + long_poll_duration_ +
+                       timeouts_.GetCallHedgeDelay(*kind_, is_at_relay) +
                        (has_hedged_ ? kMaxRelayQueueTime : 0s);
 }
 

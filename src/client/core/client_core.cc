@@ -340,6 +340,11 @@ void ClientCore::HandleTimer(Instant now) {
   } else if (now >= silence_query_time_) {
     silence_query_time_ = Instant::max();
     if (!retrier_.kind()) BeginCall(StreamCallKind::kHeartbeat, now);
+    // The locate would otherwise begin its handshakes only at the timeout.
+    if (servers_.has_relays() && timeouts_.CanSilenceQueryBeLate() &&
+        !stream_->backup_relay_url.empty()) {
+      effects_.PreconnectToRelay(stream_->backup_relay_url);
+    }
   }
   if (relay_heartbeat_time_ && now >= *relay_heartbeat_time_) {
     relay_heartbeat_time_ = now + kRelayHeartbeatInterval;

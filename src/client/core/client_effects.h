@@ -73,7 +73,7 @@ class ClientEffects {
   virtual void CancelMediaAttempts() = 0;
   // Asks `server` for the relays of the viewer's region, and stores them in the ServerDirectory.
   virtual void RefreshRelayList(const CallServer& server) = 0;
-  // Starts a connection that the next OpenMedia uses if it is for the relay at `relay_url`.
+  // Starts a connection for the next OpenMedia or call that is for the relay at `relay_url`.
   virtual void PreconnectToRelay(const std::string& relay_url) = 0;
   // Requests the stream from `offset` at the relay that `location` redirects to. If the reply that
   // the core is handling came with the media response, the driver continues with that response.

@@ -40,8 +40,12 @@ Duration ClientTimeouts::GetRoundTrip() const {
   return has_response_sample_ ? round_trip : std::min(round_trip, kSlowestAccessPath.round_trip);
 }
 
-Duration ClientTimeouts::GetCallHedgeDelay(StreamCallKind kind) const {
-  return (kind == StreamCallKind::kLocate ? kMaxLocateTime : kMaxCallTime) + 2 * GetRoundTrip();
+Duration ClientTimeouts::GetCallHedgeDelay(StreamCallKind kind, bool is_at_relay) const {
+  // A stream's call to a relay usually needs a new connection. So does a play, but its round trip
+  // is that of the slowest path, and kMaxCallTime holds the handshakes there.
+  const bool adds_handshakes = is_at_relay && kind != StreamCallKind::kPlay;
+  return (kind == StreamCallKind::kLocate ? kMaxLocateTime : kMaxCallTime) +
+         (2 + (adds_handshakes ? kHandshakeRoundTripCount : 0)) * GetRoundTrip();
 }
 
 Duration ClientTimeouts::GetConnectHedgeDelay() const {
@@ -66,6 +70,11 @@ Duration ClientTimeouts::GetSilenceTimeout(bool has_ample_buffer) const {
 Duration ClientTimeouts::GetOverdueTime(bool has_ample_buffer) const {
   const Duration timeout = has_ample_buffer ? kAmpleBufferSilenceTimeout : kRelaySilenceTimeout;
   return timeout - kOverdueLead + GetRoundTrip();
+}
+
+bool ClientTimeouts::CanSilenceQueryBeLate() const {
+  const Duration query_time = (kHandshakeRoundTripCount + 1) * (GetRoundTrip() + kMaxQueueDelay);
+  return query_time > kOverdueLead - GetRoundTrip();
 }
 
 Duration ClientTimeouts::GetReconnectTime() const {

@@ -9,13 +9,13 @@ namespace wavelength {
 // docs/set-top-protocol.md states the same rules.
 class ClientTimeouts {
  public:
-  // The time of a call, which may include handshakes and a wait at the controller.
+  // The time of a call, which may include handshakes and a wait at the leader.
   void AddCallSample(Duration call_time) { estimator_.AddSample(call_time); }
   // The time from a media request to its response.
   void AddResponseSample(Duration response_time);
 
-  // From one attempt of a call until another goes to the next controller.
-  Duration GetCallHedgeDelay(StreamCallKind kind) const;
+  // From one attempt of a call until another goes to the next server.
+  Duration GetCallHedgeDelay(StreamCallKind kind, bool is_at_relay) const;
   // From one TCP handshake until another races it.
   Duration GetConnectHedgeDelay() const;
   // From a redirect to the relay's response, if the redirect returns to a relay that was silent.
@@ -28,9 +28,12 @@ class ClientTimeouts {
   Duration GetStartLead() const;
   // From the last media byte until the client locates.
   Duration GetSilenceTimeout(bool has_ample_buffer) const;
-  // From the last media byte until a write is overdue, and the client asks a controller whether the
+  // From the last media byte until a write is overdue, and the client asks the leader whether the
   // relay still has its connection; see journal/failover-time.md.
   Duration GetOverdueTime(bool has_ample_buffer) const;
+  // Whether that question, on a new connection to a relay, may still await its reply at the silence
+  // timeout.
+  bool CanSilenceQueryBeLate() const;
   // From a locate until frames arrive again, despite lost packets.
   Duration GetReconnectTime() const;
 

@@ -135,11 +135,8 @@ void StreamClient::HandleRelayResponse(const CallAttempt& attempt, const UrlPart
   });
   if (!response) return HandleResponse(attempt, response.error());
   if (response->idle_socket) {
-    if (idle_connections_.size() == kMaxIdleConnectionCount) {
-      idle_connections_.erase(idle_connections_.begin());
-    }
-    idle_connections_.push_back(RelayConnector::AdoptSocket(context_.loop.executor(), url,
-                                                            *std::move(response->idle_socket)));
+    AddIdleConnection(RelayConnector::AdoptSocket(context_.loop.executor(), url,
+                                                  *std::move(response->idle_socket)));
   }
   const bool has_media = response->media.has_value();
   observer_.HandleRelayAnswer(response->request_time, has_media);
@@ -195,17 +192,19 @@ const std::string& StreamClient::GetServerUrl(const CallServer& server) const {
 
 std::shared_ptr<RelayConnector> StreamClient::TakeIdleConnection(const UrlParts& url,
                                                                  Duration max_age) {
-  const auto entry = std::ranges::find_if(idle_connections_, [&](const auto& connection) {
-    return connection->IsUsableFor(url, max_age);
-  });
-  if (entry == idle_connections_.end()) return nullptr;
+  // The newest is the most likely to have completed its handshakes.
+  const auto entry =
+      std::find_if(idle_connections_.rbegin(), idle_connections_.rend(),
+                   [&](const auto& connection) { return connection->IsUsableFor(url, max_age); });
+  if (entry == idle_connections_.rend()) return nullptr;
   std::shared_ptr<RelayConnector> connection = std::move(*entry);
-  idle_connections_.erase(entry);
+  idle_connections_.erase(std::prev(entry.base()));
   return connection;
 }
 
 void StreamClient::PreconnectToRelay(const std::string& relay_url) {
-  if (const Result<UrlParts> url = SplitUrl(relay_url)) StartConnector(*url);
+  const Duration max_age = servers_.has_relays() ? kMaxIdleConnectionAge : kMaxPreconnectionAge;
+  AddIdleConnection(AcquireConnection(SplitUrlOrEmpty(relay_url), max_age));
 }
 
 void StreamClient::OpenMedia(const StreamReply& /*location*/, Bytes offset) {
@@ -216,7 +215,7 @@ void StreamClient::OpenMedia(const StreamReply& /*location*/, Bytes offset) {
     return;
   }
   const UrlParts url = SplitUrlOrEmpty(media_location_);
-  StartConnector(url);
+  connector_ = AcquireConnection(url, kMaxPreconnectionAge);
   idle_connections_.clear();
   connector_->AwaitConnection(
       [client = weak_from_this(), url, offset](Result<StreamSocket> socket) {
@@ -224,12 +223,18 @@ void StreamClient::OpenMedia(const StreamReply& /*location*/, Bytes offset) {
       });
 }
 
-void StreamClient::StartConnector(const UrlParts& url) {
-  if (connector_ && connector_->IsUsableFor(url)) return;
-  connector_ = TakeIdleConnection(url, kMaxPreconnectionAge);
-  if (connector_) return;
-  connector_ = RelayConnector::Start(context_.loop.executor(), url, context_.access.tls,
-                                     core_.timeouts().GetConnectHedgeDelay());
+std::shared_ptr<RelayConnector> StreamClient::AcquireConnection(const UrlParts& url,
+                                                                Duration max_age) {
+  if (auto connection = TakeIdleConnection(url, max_age)) return connection;
+  return RelayConnector::Start(context_.loop.executor(), url, context_.access.tls,
+                               core_.timeouts().GetConnectHedgeDelay());
+}
+
+void StreamClient::AddIdleConnection(std::shared_ptr<RelayConnector> connection) {
+  if (idle_connections_.size() == kMaxIdleConnectionCount) {
+    idle_connections_.erase(idle_connections_.begin());
+  }
+  idle_connections_.push_back(std::move(connection));
 }
 
 void StreamClient::HandleConnection(Result<StreamSocket> socket, const UrlParts& url,

@@ -99,7 +99,9 @@ class StreamClient final : public std::enable_shared_from_this<StreamClient>,
   bool HasIdleConnection(const CallServer& server) const;
   // Null if no idle connection to the server of `url` is younger than `max_age`.
   std::shared_ptr<RelayConnector> TakeIdleConnection(const UrlParts& url, Duration max_age);
-  void StartConnector(const UrlParts& url);  // Unless the present one is usable for `url`.
+  // Such an idle connection, or else a new one.
+  std::shared_ptr<RelayConnector> AcquireConnection(const UrlParts& url, Duration max_age);
+  void AddIdleConnection(std::shared_ptr<RelayConnector> connection);
   void HandleConnection(Result<StreamSocket> socket, const UrlParts& url, Bytes offset);
 
   void ReadMedia();

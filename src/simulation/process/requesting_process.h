@@ -14,11 +14,15 @@ class RequestingProcess : public SimulatedProcess {
   // Gets null after a timeout or a reset.
   using ResponseHandler = std::function<void(const SimulatedMessage* response)>;
 
+  // As in IdleConnections. A set-top client keeps its connection until the controller evicts it,
+  // which at 800 new connections a second takes this long.
+  static constexpr Duration kIdleConnectionTimeout = 20s;
+
   using SimulatedProcess::SimulatedProcess;
 
   SocketId SendRequest(const std::string& host_name, SimulatedMessage request, Duration timeout,
                        ResponseHandler handler, std::optional<Duration> syn_timeout = {}) {
-    const SocketId socket = Connect(host_name, TakeIdleConnection(host_name), syn_timeout);
+    const SocketId socket = AcquireConnection(host_name, kIdleConnectionTimeout, syn_timeout);
     Send(socket, std::move(request));
     handlers_[socket] = [this, host_name, handler = std::move(handler)](const auto* response) {
       if (response != nullptr && !std::holds_alternative<MediaReplyMessage>(*response)) {
@@ -45,25 +49,45 @@ class RequestingProcess : public SimulatedProcess {
     if (handlers_.erase(socket) > 0) world().network.ResetSocket(socket);
   }
 
-  ConnectionSetup TakeIdleConnection(const std::string& host_name,
-                                     Duration max_age = kIdleConnectionTimeout) {
+  // Returns an idle connection or a preconnection that is younger than `max_age`, or a new one.
+  SocketId AcquireConnection(const std::string& host_name, Duration max_age,
+                             std::optional<Duration> syn_timeout) {
     std::erase_if(idle_connections_,
                   [&](const auto& entry) { return now() - entry.second > kIdleConnectionTimeout; });
     const auto entry = idle_connections_.find(host_name);
-    if (entry == idle_connections_.end() || now() - entry->second > max_age) {
-      return ConnectionSetup::kHandshake;
+    if (entry != idle_connections_.end() && now() - entry->second <= max_age) {
+      idle_connections_.erase(entry);
+      return Connect(host_name, ConnectionSetup::kKeptAlive, syn_timeout);
     }
-    idle_connections_.erase(entry);
-    return ConnectionSetup::kKeptAlive;
+    if (HasPreconnection(host_name, max_age)) return std::exchange(preconnection_.socket, 0);
+    return Connect(host_name, ConnectionSetup::kHandshake, syn_timeout);
   }
 
-  void CloseIdleConnections(const std::string& host_name) { idle_connections_.erase(host_name); }
+  // Starts the handshakes of a later AcquireConnection, unless it has a connection for `max_age`.
+  void Preconnect(const std::string& host_name, Duration max_age, Duration syn_timeout) {
+    if (HasPreconnection(host_name, max_age)) return;
+    Close(std::exchange(preconnection_.socket, 0));
+    preconnection_ = {AcquireConnection(host_name, max_age, syn_timeout), host_name, now()};
+  }
+
+  void CloseIdleConnections(const std::string& host_name) {
+    idle_connections_.erase(host_name);
+    if (preconnection_.host_name == host_name) Close(std::exchange(preconnection_.socket, 0));
+  }
 
  private:
-  // As in IdleConnections. A set-top client keeps its connection until the controller evicts it,
-  // which at 800 new connections a second takes this long.
-  static constexpr Duration kIdleConnectionTimeout = 20s;
+  struct Preconnection {
+    SocketId socket = 0;
+    std::string host_name;
+    Instant start_time;
+  };
 
+  bool HasPreconnection(const std::string& host_name, Duration max_age) const {
+    return preconnection_.host_name == host_name && now() - preconnection_.start_time < max_age &&
+           world().network.FindPeer(preconnection_.socket) != nullptr;
+  }
+
+  Preconnection preconnection_;
   std::multimap<std::string, Instant> idle_connections_;  // The time of the last response.
   std::map<SocketId, ResponseHandler> handlers_;
 };

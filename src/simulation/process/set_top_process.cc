@@ -167,23 +167,16 @@ void SetTopProcess::RefreshRelayList(const CallServer& /*server*/) {
 }
 
 void SetTopProcess::PreconnectToRelay(const std::string& relay_url) {
-  if (relay_url == preconnected_url_ && now() - connect_time_ < kMaxPreconnectionAge) return;
-  connect_time_ = now();
-  Close(media_socket_);
-  media_socket_ = Connect(relay_url, TakeIdleConnection(relay_url, kMaxPreconnectionAge),
-                          core_.timeouts().GetConnectHedgeDelay());
-  preconnected_url_ = relay_url;
+  Preconnect(relay_url, servers_.has_relays() ? kIdleConnectionTimeout : kMaxPreconnectionAge,
+             core_.timeouts().GetConnectHedgeDelay());
 }
 
 void SetTopProcess::OpenMedia(const StreamReply& location, Bytes offset) {
   relay_ = location.relay;
   const bool has_response = reply_media_socket_ != 0;
-  if (has_response) {
-    Close(std::exchange(media_socket_, std::exchange(reply_media_socket_, 0)));
-  } else {
-    PreconnectToRelay(location.relay_url);
-  }
-  preconnected_url_.clear();
+  media_socket_ = has_response ? std::exchange(reply_media_socket_, 0)
+                               : AcquireConnection(location.relay_url, kMaxPreconnectionAge,
+                                                   core_.timeouts().GetConnectHedgeDelay());
   for (const RelayConfig& relay : world().cluster.relays) CloseIdleConnections(relay.name);
   if (has_response) return;
   media_request_time_ = now() + world().network.GetHandshakeDelay(media_socket_);

@@ -9,7 +9,7 @@
 
 namespace wavelength {
 
-// Drives a ClientCore, and records what it observes.
+// Drives a ClientCore, and records what it observes. A relay's URL is its name.
 class SetTopProcess final : public ViewerProcess, private ClientEffects {
  public:
   // Sends the play request.
@@ -57,8 +57,6 @@ class SetTopProcess final : public ViewerProcess, private ClientEffects {
   std::optional<FrameWalker> frames_;
   std::string relay_;  // Of the last OpenMedia, or else of the admission.
   SocketId media_socket_ = 0;
-  std::string preconnected_url_;  // Until OpenMedia uses media_socket_. A relay's URL is its name.
-  Instant connect_time_;          // Of media_socket_.
   Instant media_request_time_;
   Instant relay_clock_zero_;            // By the last response, as of its request.
   std::deque<UnreadData> unread_data_;  // The receive buffer of media_socket_.
