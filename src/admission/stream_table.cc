@@ -19,6 +19,8 @@ const PlannedStream& StreamTable::Insert(PlannedStream stream) {
   const bool is_new = entry_indices_.emplace(stream.id, entries_.size()).second;
   WL_CHECK(is_new && stream.reservation.state == pb::STREAM_ENDED);
   StreamTableEntry& entry = entries_.emplace_back();
+  entries_by_relay_.AppendEntry();
+  entries_by_origin_.AppendEntry();
   entry.title_version = stream.title_version();
   entry.stream = std::make_unique<PlannedStream>(std::move(stream));
   return *entry.stream;
@@ -28,7 +30,10 @@ void StreamTable::Erase(StreamId id) {
   StreamTableEntry& entry = GetEntry(id);
   if (entry.is_pending) ledger_.AddHold(TakePendingChange(id).hold, -1);
   if (entry.stream->reservation.state != pb::STREAM_ENDED) RestoreReservation(id, {});
-  entry_indices_[entries_.back().stream->id] = &entry - entries_.data();
+  const auto index = static_cast<uint32_t>(&entry - entries_.data());
+  entries_by_relay_.EraseEntry(index);
+  entries_by_origin_.EraseEntry(index);
+  entry_indices_[entries_.back().stream->id] = index;
   entry_indices_.erase(id);
   std::swap(entry, entries_.back());
   entries_.pop_back();
@@ -43,6 +48,25 @@ StreamTableEntry& StreamTable::GetEntry(StreamId id) {
   const auto index = entry_indices_.find(id);
   WL_CHECK(index != entry_indices_.end());
   return entries_[index->second];
+}
+
+std::vector<StreamTableEntry*> StreamTable::ListEntries(const LedgerResource& link) {
+  std::vector<StreamTableEntry*> entries;
+  const auto append_entries = [&](std::span<const uint32_t> indices) {
+    for (const uint32_t index : indices) {
+      if (entries_[index].UsesLink(link)) entries.push_back(&entries_[index]);
+    }
+  };
+  if (link.scope == nullptr) {
+    append_entries(entries_by_relay_.GetEntryIndices(link.id.node));
+    append_entries(entries_by_origin_.GetEntryIndices(link.id.node));
+  } else {
+    for (const NodeIndex relay : link.scope->description.relays) {
+      append_entries(entries_by_relay_.GetEntryIndices(relay));
+    }
+  }
+  std::ranges::sort(entries);
+  return entries;
 }
 
 // Each pass follows one more pointer, so that no load waits for another within a pass.
@@ -192,6 +216,9 @@ Reservation StreamTable::ExchangeReservation(StreamTableEntry& entry, Reservatio
   entry.is_cached = stream.reservation.is_cached();
   entry.is_cache_fill = stream.reservation.is_cache_fill();
   entry.uses_origin = stream.reservation.uses_origin();
+  const auto index = static_cast<uint32_t>(&entry - entries_.data());
+  entries_by_relay_.SetNode(index, entry.has_path ? entry.path.relay : kNoNode);
+  entries_by_origin_.SetNode(index, entry.has_path && entry.uses_origin ? entry.path.origin : kNoNode);
   return reservation;
 }
 

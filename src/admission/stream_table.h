@@ -7,6 +7,7 @@
 #include <vector>
 
 #include "admission/cache/cache_index.h"
+#include "admission/node_stream_lists.h"
 
 namespace wavelength {
 
@@ -72,6 +73,9 @@ class StreamTable {
   void PrefetchStreams(std::span<const StreamId> ids) const;
   // Insert and Erase invalidate the result.
   std::span<StreamTableEntry> entries() { return entries_; }
+  // The entries with a primary claim on `link`, in the order of entries(). It reads only those of
+  // the link's nodes. Insert and Erase invalidate the result.
+  std::vector<StreamTableEntry*> ListEntries(const LedgerResource& link);
 
   // The load of stream.reservation. It is valid until the next call of a non-const method.
   const StreamLoad& GetLoad(const PlannedStream& stream) { return ComputeLoad(stream.reservation); }
@@ -113,6 +117,8 @@ class StreamTable {
   const Listener listener_;
   std::vector<StreamTableEntry> entries_;
   boost::unordered_flat_map<StreamId, uint32_t> entry_indices_;
+  NodeStreamLists entries_by_relay_;
+  NodeStreamLists entries_by_origin_;  // Only those that use their origin.
   boost::unordered_flat_map<StreamId, PendingChange> pending_changes_;
   Rate suspended_floor_;
   StreamLoad load_;

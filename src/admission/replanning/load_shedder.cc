@@ -375,8 +375,9 @@ class LoadShedder {
   }
 
   void ParkIdleStreams(const PlanOption& option, std::vector<StreamChange>& changes) {
-    for (const StreamTableEntry& entry : streams_.entries()) {
-      if (!entry.UsesLink(link_) || entry.is_playing || entry.is_pending) continue;
+    for (const StreamTableEntry* listed_entry : streams_.ListEntries(link_)) {
+      const StreamTableEntry& entry = *listed_entry;
+      if (entry.is_playing || entry.is_pending) continue;
       if (entry.is_cache_fill && IsLastHop(entry.stream->reservation, link_.id)) continue;
       if (CanSlowFill(ledger_.topology(), streams_.cache(), entry)) continue;
       if (FindExcess() <= Rate()) return;

@@ -101,13 +101,13 @@ Renegotiator::Round Renegotiator::StartRound(ResourceId link,
 
   std::vector<const PlannedStream*> candidates;
   Rate video_rate;
-  for (const StreamTableEntry& entry : streams_.entries()) {
-    if (!entry.UsesLink(resource) || !entry.is_playing) continue;
-    video_rate += entry.stream->GetMeanRate();
+  for (const StreamTableEntry* entry : streams_.ListEntries(resource)) {
+    if (!entry->is_playing) continue;
+    video_rate += entry->stream->GetMeanRate();
     // Another change of a stream that was planned for this limit would gain little.
-    if (!entry.is_pending && ledger_.topology().AcceptsPlans(entry.path.relay) &&
-        (is_final || entry.stream->reservation.planned_at < overcommitment.drop_time)) {
-      candidates.push_back(entry.stream.get());
+    if (!entry->is_pending && ledger_.topology().AcceptsPlans(entry->path.relay) &&
+        (is_final || entry->stream->reservation.planned_at < overcommitment.drop_time)) {
+      candidates.push_back(entry->stream.get());
     }
   }
   round.awaits_idle_clearing = candidates.empty();
