@@ -85,7 +85,8 @@ struct SharedLinkDescription {
   std::optional<LinkBudget> budget;  // Without one, the link constrains nothing.
 };
 
-// Why a resource takes no new streams, in order of precedence.
+// Why a resource takes no new streams, in order of precedence. The four from kReturningViewer on
+// name its first waiters, which exclude new streams only from the capacity that they claim.
 enum class ClosureReason : uint8_t {
   kCpuLoad,          // The node exceeds max_cpu_load.
   kLateDelivery,     // Its streams arrive behind their schedules.

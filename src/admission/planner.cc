@@ -8,6 +8,7 @@
 #include "admission/ledger/resource_usage.h"
 #include "admission/logged_load.h"
 #include "admission/placement/start_burst.h"
+#include "admission/placement/waiter_claims.h"
 #include "admission/replanning/batch_replanner.h"
 #include "admission/replanning/path_repair.h"
 #include "admission/reservation_codec.h"
@@ -77,6 +78,20 @@ pb::ChangeCause ChooseContinuationCause(const Topology& topology, const Reservat
   const NodeIndex relay = reservation.path.relay;
   if (relay == failed_relay || !topology.AcceptsPlans(relay)) return pb::CAUSE_RELAY_FAILOVER;
   return pb::CAUSE_RECONNECT;
+}
+
+// Empty if the viewer waits for no resource.
+std::optional<WaiterKind> ClassifyRefusedViewer(const Reservation& reservation,
+                                                const Shortage& shortage) {
+  if (!shortage.resource) return std::nullopt;
+  if (shortage.exceeds_empty_resource) {
+    return reservation.state == pb::STREAM_SUSPENDED ? std::optional(WaiterKind::kOversizedViewer)
+                                                     : std::nullopt;
+  }
+  if (!reservation.has_path()) return WaiterKind::kReturningViewer;
+  // The claim of a viewer that waits for a cache fill must not delay that fill.
+  return reservation.is_cached() && !reservation.send ? WaiterKind::kCacheFill
+                                                      : WaiterKind::kFailover;
 }
 
 }  // namespace
@@ -168,7 +183,7 @@ struct Planner::Components {
   PlaybackPlanner playback{ledger, streams, placer};
   CachePolicy cache_policy;
   AdmissionQueue queue{ledger, streams, placer};
-  PathRepair path_repair{ledger, streams, placer};
+  PathRepair path_repair{ledger, streams, placer, random};
   BatchReplanner replanner{ledger, streams, placer, random};
   BusySceneCache busy_scenes;
 };
@@ -255,7 +270,8 @@ PlanOutcome Planner::ContinueStream(const StreamProgress& progress,
   // Resumes would take all of a recovered link, so they wait for the next maintenance of the fills.
   if (stream.reservation.state == pb::STREAM_SUSPENDED) {
     if (const auto link = state.cache_policy.FindLinkWithRestartableFill()) {
-      state.ledger.RecordRefusedResume(*link);
+      AwaitRendition(state.ledger, stream, stream.renditions.lowest, *link,
+                     WaiterKind::kReturningViewer);
       return MakeRefusal({RefusalReason::kNoCapacity, link, ClosureReason::kCacheFill});
     }
   }
@@ -276,12 +292,9 @@ PlanOutcome Planner::ContinueStream(const StreamProgress& progress,
     std::get<StreamChange>(result).viewer_offset = progress.acknowledged_offset;
     return std::get<StreamChange>(result);
   }
-  if (shortage->resource && stream.reservation.state == pb::STREAM_SUSPENDED) {
-    state.ledger.RecordRefusedResume(*shortage->resource);
-  }
-  // The viewer will ask again, and has priority over admissions and upgrades.
-  if (shortage->resource && !shortage->exceeds_empty_resource) {
-    state.ledger.CloseToAdmissionsAndUpgrades(*shortage->resource, ClosureReason::kReturningViewer);
+  // The viewer will ask again.
+  if (const auto kind = ClassifyRefusedViewer(stream.reservation, *shortage)) {
+    AwaitRendition(state.ledger, stream, stream.renditions.lowest, *shortage->resource, *kind);
   }
   return MakeRefusal(*shortage);
 }
@@ -540,14 +553,14 @@ Rate Planner::GetMaxLoggedLoad(ResourceId link, LedgerTime now) {
 }
 
 bool Planner::HasWaitingStreams(ResourceId link, LedgerTime now) {
-  const ResourceBudget& budget = components_->ledger.GetResource(link).budget;
-  return budget.IsClosedFor(ClosureReason::kReturningViewer, now) ||
-         budget.IsClosedFor(ClosureReason::kUpgrade, now) || now < budget.share_request_until;
+  const LedgerResource& resource = components_->AdvanceTo(now).ledger.GetResource(link);
+  // The others must admit nobody until they have returned what this shard's floors require.
+  return resource.waiters.FindFirstReason() ||
+         resource.budget.GetOtherShards(now).has_returning_viewers;
 }
 
 bool Planner::HasReturningViewers(ResourceId link, LedgerTime now) {
-  return components_->ledger.GetResource(link).budget.IsClosedFor(ClosureReason::kReturningViewer,
-                                                                  now);
+  return components_->AdvanceTo(now).ledger.GetResource(link).waiters.HasReturningViewers();
 }
 
 Duration Planner::GetQueueWait(ResourceId link, LedgerTime now) {
@@ -576,8 +589,6 @@ void Planner::SetOtherShards(ResourceId link, const OtherShardsState& state, Led
   budget.max_other_shards_load = std::max(budget.max_other_shards_load, load);
   if (state.has_returning_viewers) {
     ledger.CloseToAdmissionsAndUpgrades(link, ClosureReason::kShareExchange);
-    // The others must admit nobody until they have returned what this shard's floors require.
-    ledger.RequestShare(link);
   }
 }
 

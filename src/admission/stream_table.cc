@@ -28,6 +28,7 @@ const PlannedStream& StreamTable::Insert(PlannedStream stream) {
 
 void StreamTable::Erase(StreamId id) {
   StreamTableEntry& entry = GetEntry(id);
+  ledger_.RemoveWaiter(id);
   if (entry.is_pending) ledger_.AddHold(TakePendingChange(id).hold, -1);
   if (entry.stream->reservation.state != pb::STREAM_ENDED) RestoreReservation(id, {});
   const auto index = static_cast<uint32_t>(&entry - entries_.data());
@@ -169,6 +170,8 @@ void StreamTable::RestoreReservation(StreamId id, Reservation reservation) {
 
 CapacityHold StreamTable::ConfirmChange(StreamId id) {
   const CapacityHold hold = TakePendingChange(id).hold;
+  // A stream that has not gained everything that it waits for enters the list again at its retry.
+  if (!GetEntry(id).is_degraded || !GetEntry(id).has_path) ledger_.RemoveWaiter(id);
   if (Get(id).reservation.state == pb::STREAM_ENDED) Erase(id);
   return hold;
 }
@@ -218,7 +221,8 @@ Reservation StreamTable::ExchangeReservation(StreamTableEntry& entry, Reservatio
   entry.uses_origin = stream.reservation.uses_origin();
   const auto index = static_cast<uint32_t>(&entry - entries_.data());
   entries_by_relay_.SetNode(index, entry.has_path ? entry.path.relay : kNoNode);
-  entries_by_origin_.SetNode(index, entry.has_path && entry.uses_origin ? entry.path.origin : kNoNode);
+  entries_by_origin_.SetNode(index,
+                             entry.has_path && entry.uses_origin ? entry.path.origin : kNoNode);
   return reservation;
 }
 

@@ -169,28 +169,21 @@ void CachePolicy::SupplyDemands(std::vector<StreamChange>& changes) {
                          .AccelerateFills(placer_, origin_rate, changes));
     // A protected stream is a user of two copies.
     if (full_links.empty() || GetTopRate(title) * demand.user_count / 2 < origin_rate) continue;
-    // Then the plays of other regions take nothing that the fills lack.
-    const bool lacks_only_shared_links =
-        std::ranges::all_of(full_links, &ResourceId::is_shared_link);
-    for (const NodeIndex origin : origins) {
-      waiting_titles.emplace(origin, title.title->version());
-      if (lacks_only_shared_links && CloseSharedLinks(origin, *demand.popular.region)) continue;
-      ledger_.CloseToAdmissionsAndUpgrades({origin, ResourceKind::kEgress},
-                                           ClosureReason::kCacheFill);
-    }
+    for (const NodeIndex origin : origins) waiting_titles.emplace(origin, title.title->version());
+    AwaitFillLinks(demand.popular, full_links, origin_rate);
   }
 }
 
-bool CachePolicy::CloseSharedLinks(NodeIndex origin, const Region& region) {
-  bool has_shared_link = false;
-  for (const NodeIndex relay : region.relays) {
-    for (const LedgerResource* link : ledger_.ListSharedLinks(relay)) {
-      if (!link->scope->Contains(origin)) continue;
-      ledger_.CloseToAdmissionsAndUpgrades(link->id, ClosureReason::kCacheFill);
-      has_shared_link = true;
-    }
-  }
-  return has_shared_link;
+void CachePolicy::AwaitFillLinks(const PopularTitle& popular,
+                                 const std::set<ResourceId>& full_links, Rate rate) {
+  const uint64_t key = DeriveSeed(popular.title->title->version(), popular.region->index);
+  const auto await_link = [&](ResourceId link) {
+    ledger_.AddWaiter(link, key, WaiterKind::kCacheFill, rate, rate);
+  };
+  std::ranges::for_each(full_links, await_link);
+  if (std::ranges::all_of(full_links, &ResourceId::is_shared_link)) return;
+  for (const NodeIndex origin : ledger_.topology().FindOrigins(*popular.title))
+    await_link({origin});
 }
 
 size_t CachePolicy::ComputeCopyCount(const PopularTitle& popular, int64_t request_count) {
@@ -220,19 +213,23 @@ std::set<ResourceId> CachePolicy::AddCopies(const PopularTitle& popular, size_t 
   }
   std::ranges::sort(relays);
   std::set<ResourceId> full_links;
+  size_t missing_count = 0;
+  Rate missing_rate;
   for (const NodeIndex relay : std::views::values(relays)) {
     const PlacementFailure failure = CompleteCopy(popular, relay);
     if (!failure && --copy_count == 0) break;
     if (!IsOriginShortage(failure, relay)) continue;
-    // A fill serves more viewers than the streams that would take its place on the origin link.
-    // If they hold less than one fill needs, it waits for other fills, and they keep the remainder.
-    if (ComputeViewerLoad(*failure->resource) >=
-        GetTopRate(*popular.title).ScaleBy(kMinFillSpeed)) {
-      ledger_.CloseToAdmissions(*failure->resource, ClosureReason::kCacheFill);
-      ledger_.RequestShare(*failure->resource);
-    }
     full_links.insert(*failure->resource);
+    if (missing_count++ == 0) missing_rate = ChooseFillRate(popular, relay, 0);
   }
+  // A fill serves more viewers than the streams that would take its capacity on the origin link.
+  // If they hold less than one fill needs, it waits for other fills, and they keep the remainder.
+  std::set<ResourceId> awaited_links = full_links;
+  std::erase_if(awaited_links, [&](ResourceId link) {
+    return ComputeViewerLoad(link) < GetTopRate(*popular.title).ScaleBy(kMinFillSpeed);
+  });
+  // The fill of the lowest rendition is slower than that of the top.
+  AwaitFillLinks(popular, awaited_links, missing_rate * 2 * std::min(missing_count, copy_count));
   return full_links;
 }
 
@@ -353,9 +350,7 @@ PlacementFailure CachePolicy::AccelerateFill(const PlannedStream& fill) {
 }
 
 void CachePolicy::AccelerateSlowFills(std::vector<StreamChange>& changes) {
-  for (const auto& [link, id] : std::exchange(blocked_fills_, {})) {
-    ledger_.GetResource(link).budget.stopped_fill = {};
-  }
+  for (const auto& [link, id] : std::exchange(blocked_fills_, {})) ledger_.RemoveWaiter(id);
   std::vector<const PlannedStream*> fills = streams_.cache().ListFills();
   std::ranges::stable_partition(fills, IsLowestRendition);
   for (const PlannedStream* fill : fills) {
@@ -372,12 +367,14 @@ void CachePolicy::AccelerateSlowFills(std::vector<StreamChange>& changes) {
 
 void CachePolicy::ReserveRestart(const PlannedStream& fill, ResourceId link) {
   LedgerResource& resource = ledger_.GetResource(link);
-  const StoppedFill stopped{fill.GetMeanRate().ScaleBy(kMinFillSpeed), IsLowestRendition(&fill)};
+  const Rate rate = fill.GetMeanRate().ScaleBy(kMinFillSpeed);
+  if (IsLowestRendition(&fill)) {
+    return ledger_.AddWaiter(link, fill.id, WaiterKind::kStoppedLowestFill, rate, Rate());
+  }
   // Free capacity would not help a fill that the floor limit blocks.
-  if (stopped.is_lowest_rendition ||
-      resource.GetBounds().floor + ledger_.scale().ConvertLoad(stopped.rate.count()) <=
-          resource.budget.floor_limit) {
-    resource.budget.stopped_fill = stopped;
+  if (resource.GetBounds().floor + ledger_.scale().ConvertLoad(rate.count()) <=
+      resource.budget.floor_limit) {
+    ledger_.AddWaiter(link, fill.id, WaiterKind::kStoppedFill, rate, Rate());
   }
 }
 

@@ -47,10 +47,12 @@ class CachePolicy {
   // The pinned, popular and cached titles of each region, those with the most users first.
   std::vector<TitleDemand> ListDemands();
   // Adds and accelerates fills. While a title with more viewers than its origins could carry lacks
-  // capacity for that, those origins take no other title's fills, and no plays or upgrades.
+  // capacity for that, those origins take no other title's fills.
   void SupplyDemands(std::vector<StreamChange>& changes);
-  // Closes the shared links from `origin` to `region`. Returns false if there is none.
-  bool CloseSharedLinks(NodeIndex origin, const Region& region);
+  // Claims `rate` for the title's fills on each of `full_links`, and on all of its origins if one
+  // of those is full: a fill needs a backup origin too.
+  void AwaitFillLinks(const PopularTitle& popular, const std::set<ResourceId>& full_links,
+                      Rate rate);
   // The rate at which the title's origins can supply all relays, through the region's shared links.
   Rate SumOriginLimits(const PopularTitle& popular);
   bool IsPopular(const PopularTitle& popular, int64_t request_count);

@@ -3,10 +3,12 @@
 #include <algorithm>
 #include <utility>
 
+#include "admission/placement/fetch_plan.h"
+
 namespace wavelength {
 namespace {
 
-// Longer than the interval at which a waiting stream is retried.
+// Longer than the interval at which the cause of a closure is reported again.
 constexpr Duration kClosureDuration = 1500ms;
 
 // How long a large drop blocks upgrades. The node has already held an increase down.
@@ -223,18 +225,19 @@ bool Ledger::FitsMeasuredCapacity(const Reservation& reservation) {
   });
 }
 
+void Ledger::AddWaiter(ResourceId id, uint64_t key, WaiterKind kind, Rate rate, Rate floor) {
+  LedgerResource& resource = GetResource(id);
+  const WaiterClaim claim =
+      resource.is_link()
+          ? WaiterClaim{scale_.ConvertLoad(rate.count()), scale_.ConvertLoad(floor.count())}
+          : WaiterClaim{scale_.ConvertLoad(ComputeFloorBufferSize(rate).count())};
+  wait_lists_.AddWaiter(resource.waiters, key, kind, claim, now());
+}
+
 void Ledger::CloseToAdmissions(ResourceId id, ClosureReason reason) {
   ResourceBudget& budget = GetResource(id).budget;
   budget.closed_until = now() + kClosureDuration;
   budget.closure_end_times[static_cast<size_t>(reason)] = budget.closed_until;
-}
-
-void Ledger::RequestShare(ResourceId link) {
-  GetResource(link).budget.share_request_until = now() + kClosureDuration;
-}
-
-void Ledger::RecordRefusedResume(ResourceId link) {
-  GetResource(link).budget.resume_refused_until = now() + kClosureDuration;
 }
 
 void Ledger::CloseToAdmissionsAndUpgrades(ResourceId id, ClosureReason reason) {

@@ -19,7 +19,10 @@ class Ledger {
   // See LedgerUpdater.
   void StartWorker() { updater_.StartWorker(); }
 
-  void AdvanceTo(LedgerTime now) { updater_.AdvanceTo(now); }
+  void AdvanceTo(LedgerTime now) {
+    updater_.AdvanceTo(now);
+    wait_lists_.ExpireWaiters(now);
+  }
   LedgerTime now() const { return updater_.now(); }
   LoadScale scale() const { return scale_; }
   const AdmissionConfig& config() const { return config_; }
@@ -77,13 +80,15 @@ class Ledger {
     return updater_.GetBackupShares(node, nodes_.size());
   }
 
-  // Keeps new admissions off the resource for a short time. The caller repeats it while it waits.
+  // For a request that lacks `rate` and `floor` on the resource. The caller repeats it while the
+  // request waits; see WaitLists. On a buffer, it claims what a relay holds of a fetch at `rate`.
+  void AddWaiter(ResourceId id, uint64_t key, WaiterKind kind, Rate rate, Rate floor);
+  void RemoveWaiter(uint64_t key) { wait_lists_.RemoveWaiter(key); }
+
+  // Keeps new admissions off the resource for a short time, for a cause that has no amount. The
+  // caller repeats it while that lasts.
   void CloseToAdmissions(ResourceId id, ClosureReason reason);
   void CloseToAdmissionsAndUpgrades(ResourceId id, ClosureReason reason);
-  // For as long as a closure, other shards admit nobody on `link` and give up their spare.
-  void RequestShare(ResourceId link);
-  // For as long as a closure, upgrades and fills leave room on `link` for the suspended streams.
-  void RecordRefusedResume(ResourceId link);
   // The sum on one link is limited to 15% of it.
   void AddSeekReserve(ResourceId link, Rate rate);
   void ClearSeekReserves();
@@ -123,6 +128,7 @@ class Ledger {
   std::vector<std::unique_ptr<LedgerResource>> shared_links_;
   std::vector<LedgerResource*> links_;
   std::vector<ResourceId> seek_reserve_links_;
+  WaitLists wait_lists_;
   std::pair<std::optional<NodeIndex>, LedgerTime> last_failover_;
   LedgerUpdater updater_;  // Last, because its worker uses the resources.
 };

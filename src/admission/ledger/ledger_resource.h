@@ -1,6 +1,7 @@
 #pragma once
 
 #include "admission/ledger/ledger_updater.h"
+#include "admission/ledger/wait_lists.h"
 #include "base/prefetch.h"
 
 namespace wavelength {
@@ -22,12 +23,6 @@ struct OtherShards {
   LedgerTime first_arrival_time = LedgerTime::max();
   bool has_returning_viewers = false;
   LedgerTime expiry{};
-};
-
-// A cache fill that a drop has stopped, and that lacks a link's capacity to restart.
-struct StoppedFill {
-  Rate rate;  // At which it restarts; 0 if there is no such fill.
-  bool is_lowest_rendition = false;
 };
 
 // The capacity of one resource, and what besides reservations keeps streams off it.
@@ -67,7 +62,6 @@ struct ResourceBudget {
   // Kept free for seeks ahead of unfinished cache fills.
   LoadUnits seek_reserve = 0;
   LoadUnits paused_floor = 0;  // The sum of the floors of paused streams.
-  StoppedFill stopped_fill;
   BurstBacklog burst_backlog;  // As of the last burst.
 
   LedgerTime closed_until{};  // No earlier than any of closure_end_times.
@@ -75,8 +69,6 @@ struct ResourceBudget {
   LedgerTime first_arrival_time = LedgerTime::max();
   // Until then, the limit has fallen too recently for an upgrade.
   LedgerTime hold_down_until = LedgerTime::min();
-  // Until then, a suspended stream that it has refused is expected to ask again.
-  LedgerTime resume_refused_until = LedgerTime::min();
   LedgerTime congested_until{};     // Until then, a large drop may have left its streams late.
   LoadUnits limit_before_drop = 0;  // The highest since the last large drop.
   bool may_lack_spare = false;      // From a large drop until the link's backups fit again.
@@ -100,8 +92,6 @@ struct ResourceBudget {
   OtherShards other_shards;
   // The most that they have required under this leader, which bounds their suspended floors.
   LoadUnits max_other_shards_load = 0;
-  // Until then, a backup or a cache fill waits for the capacity of this link itself.
-  LedgerTime share_request_until = LedgerTime::min();
   LedgerTime spare_request_time = LedgerTime::min();  // When a play last waited for their spare.
 };
 
@@ -150,6 +140,14 @@ class LedgerResource {
     return budget.limit - GetLoad().FindImminentDemand(GetNearlyFullLoad());
   }
 
+  // The part of FindHeadroom that the waiters ahead of `kind` do not claim.
+  LoadUnits FindUnclaimedHeadroom(WaiterKind kind) { return FindHeadroom() - SumClaimedLoad(kind); }
+  // At most the limit.
+  LoadUnits SumClaimedLoad(WaiterKind kind) const {
+    return static_cast<LoadUnits>(
+        std::min<int64_t>(waiters.SumClaimsAhead(kind).load, budget.limit));
+  }
+
   // An upper bound of the peak of the reserved load. Exact if it exceeds the limit.
   LoadUnits FindPeakLoad() {
     // A peak only falls with time, so expired bounds suffice.
@@ -178,6 +176,7 @@ class LedgerResource {
   int32_t cache_fill_count = 0;   // A part of stream_count.
   int32_t unprotected_count = 0;  // Without cache fills.
   ResourceBudget budget;
+  WaitList waiters;
 
  private:
   friend class LedgerUpdater;

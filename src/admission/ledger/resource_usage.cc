@@ -49,7 +49,7 @@ void AddForecast(LoadScale scale, auto get_block, std::vector<int64_t>& forecast
 double ComputeFloorFraction(const Ledger& ledger, LedgerResource& link) {
   // Returning viewers are exempt from the floor limit, so it must not keep a share from them.
   if (link.budget.GetOtherShards(ledger.now()).has_returning_viewers &&
-      !link.budget.IsClosedFor(ClosureReason::kReturningViewer, ledger.now())) {
+      !link.waiters.HasReturningViewers()) {
     return 0;
   }
   return (link.GetBounds().floor + 2.0) / std::max(link.budget.floor_limit, 1);
@@ -125,6 +125,10 @@ ResourceUsage ComputeUsage(Ledger& ledger, ResourceId id) {
       FindPeakDemand(resource) + budget.held +
       (resource.is_link() ? budget.GetSeekHeadroom() + budget.GetResumeHeadroom() : 0));
   usage.closure = budget.FindClosure(ledger.now());
+  if (usage.closure.value_or(ClosureReason::kQueue) == ClosureReason::kQueue &&
+      resource.waiters.FindFirstReason()) {
+    usage.closure = resource.waiters.FindFirstReason();
+  }
   usage.floor_limit = scale.ConvertToAmount(budget.floor_limit);
   AddForecast(scale, std::bind_front(&ResourceLedger::BoundDemand, &load), usage.demand_forecast);
   return usage;

@@ -63,7 +63,24 @@ bool HasUpRelay(const Topology& topology, const PlannedStream& stream) {
          (topology.IsUp(path.relay) || topology.IsUp(path.backup_relay.value_or(kNoNode)));
 }
 
-// The free fraction of the resource; below -1 if it is closed or has not been measured.
+LoadUnits NodeRanker::SumClaimedLoad(const LedgerResource& resource) const {
+  if (rules_.priority > Priority::kUpgrade) return 0;
+  return resource.SumClaimedLoad(rules_.priority == Priority::kAdmission ? WaiterKind::kPlay
+                                                                         : WaiterKind::kUpgrade);
+}
+
+PlacementFailure NodeRanker::CheckLink(LedgerResource& link, LoadUnits floor) {
+  const auto closure = FindClosure(link.budget, rules_, ledger_.now());
+  if (!closure &&
+      link.FindHeadroom() >= floor + ComputeSeekHeadroom(link, rules_) + SumClaimedLoad(link)) {
+    return std::nullopt;
+  }
+  return Shortage{RefusalReason::kNoCapacity, link.id,
+                  closure ? closure : link.waiters.FindFirstReason()};
+}
+
+// The fraction of the resource that is free and unclaimed; below -1 if it is closed or has not been
+// measured.
 double NodeRanker::ScoreResource(LedgerResource& resource) {
   const ResourceBudget& budget = resource.budget;
   const double limit = std::max(budget.limit, 1);
@@ -72,6 +89,7 @@ double NodeRanker::ScoreResource(LedgerResource& resource) {
   if (free_fraction < kAmpleFreeFraction) {
     free_fraction = (budget.limit - resource.FindPeakDemand()) / limit;
   }
+  free_fraction -= SumClaimedLoad(resource) / limit;
   const bool is_blocked = budget.measured == 0 || &resource == rules_.avoided_link ||
                           FindClosure(budget, rules_, ledger_.now());
   return is_blocked ? free_fraction - 2 : free_fraction;
@@ -133,7 +151,7 @@ NodeList NodeRanker::AppendCachingRelays(const Reservation& draft, NodeList rank
        cache_.ListRelaysWithCopy(stream_.title_version(), *stream_.region)) {
     if (!IsEligible(relay)) continue;
     LedgerResource& egress = ledger_.GetResource({relay, ResourceKind::kEgress});
-    const double score = -egress.FindOvercommitment();
+    const double score = -egress.FindOvercommitment() - SumClaimedLoad(egress);
     if (best.AcceptsScore(score) && !FindClosure(egress.budget, rules_, ledger_.now()) &&
         cache_.FindUsableFill(stream_, draft, relay) != 0)
       best.Add(relay, score);
@@ -180,13 +198,12 @@ PlacementFailure NodeRanker::CheckAnyNode(std::span<const NodeIndex> nodes,
   LedgerTime latest_arrival = LedgerTime::min();  // Identifies the queue with the shortest wait.
   for (const NodeIndex node : nodes) {
     if (!topology_.IsUp(node)) continue;
-    const auto full_link = std::ranges::find_if(links, [&](ResourceKind kind) {
-      LedgerResource& link = ledger_.GetResource({node, kind});
-      return FindClosure(link.budget, rules_, ledger_.now()) ||
-             link.FindHeadroom() < floor + ComputeSeekHeadroom(link, rules_);
-    });
-    if (full_link == links.end()) return std::nullopt;
-    const ResourceId id{node, *full_link};
+    PlacementFailure failure;
+    for (const ResourceKind kind : links) {
+      if (!failure) failure = CheckLink(ledger_.GetResource({node, kind}), floor);
+    }
+    if (!failure) return std::nullopt;
+    const ResourceId id = *failure->resource;
     const ResourceBudget& budget = ledger_.GetResource(id).budget;
     if (floor > budget.unrestricted_limit + budget.GetOtherShards(ledger_.now()).limit) {
       if (!shortage.resource) shortage = {RefusalReason::kNoCapacity, id, {}, true};
@@ -194,7 +211,7 @@ PlacementFailure NodeRanker::CheckAnyNode(std::span<const NodeIndex> nodes,
     }
     if (budget.first_arrival_time <= latest_arrival) continue;
     latest_arrival = budget.first_arrival_time;
-    shortage = {RefusalReason::kNoCapacity, id, FindClosure(budget, rules_, ledger_.now())};
+    shortage = *failure;
   }
   return shortage;
 }
@@ -242,10 +259,8 @@ NodeList NodeRanker::ListOtherRelays(const NodeList& tried_relays) {
   const LoadUnits floor = ledger_.scale().ConvertLoad(stream_.GetFloor().count());
   NodeList relays;
   for (const NodeIndex relay : stream_.region->relays) {
-    LedgerResource& egress = ledger_.GetResource({relay, ResourceKind::kEgress});
     if (IsEligible(relay) && std::ranges::count(tried_relays, relay) == 0 &&
-        !FindClosure(egress.budget, rules_, ledger_.now()) &&
-        egress.FindHeadroom() >= floor + ComputeSeekHeadroom(egress, rules_)) {
+        !CheckLink(ledger_.GetResource({relay, ResourceKind::kEgress}), floor)) {
       relays.push_back(relay);
     }
   }
@@ -331,7 +346,8 @@ NodeList NodeRanker::RankBackupRelays(const Reservation& draft, bool lists_all) 
     if (!is_closed) ++partner_count;
     if (!is_candidate) continue;
     LedgerResource& egress = ledger_.GetResource({relay, ResourceKind::kEgress});
-    const bool is_blocked = is_closed || egress.budget.measured == 0 || egress.FindHeadroom() < 0;
+    const bool is_blocked =
+        is_closed || egress.budget.measured == 0 || egress.FindHeadroom() < SumClaimedLoad(egress);
     best.Add(relay, is_blocked ? score - 1 : score);
   }
   return best.AppendTo(std::move(ranked));

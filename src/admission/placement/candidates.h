@@ -42,6 +42,9 @@ class NodeRanker {
 
  private:
   double ScoreResource(LedgerResource& resource);
+  LoadUnits SumClaimedLoad(const LedgerResource& resource) const;
+  // The closure of `link`, or else what a play that needs `floor` lacks there, if anything.
+  PlacementFailure CheckLink(LedgerResource& link, LoadUnits floor);
   bool IsEligible(std::optional<NodeIndex> node);
   double ScoreSharedLinks(NodeIndex origin, NodeIndex relay, auto is_avoidable);
   double ScoreRelay(NodeIndex relay, const NodeList& origins);

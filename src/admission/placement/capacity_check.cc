@@ -1,6 +1,6 @@
 #include "admission/placement/capacity_check.h"
 
-#include "admission/placement/recovery_headroom.h"
+#include "admission/placement/waiter_claims.h"
 
 namespace wavelength {
 namespace {
@@ -92,10 +92,20 @@ bool CapacityCheck::ExceedsEmptyResource(const Claim& claim) {
           ExceedsFloorLimit(resource, peaks.floor - others.floor_limit));
 }
 
+WaiterClaim CapacityCheck::SumClaimsAhead(const LedgerResource& resource) const {
+  if (resource.waiters.empty() && stream_.reservation.state != pb::STREAM_SUSPENDED) return {};
+  return wavelength::SumClaimsAhead(ledger_, streams_, stream_,
+                                    ClassifyChange(stream_, draft_, rules_.priority), resource);
+}
+
 LoadUnits CapacityCheck::ComputeHeadroom(const LedgerResource& resource) const {
-  return std::max(
-      ComputeSeekHeadroom(resource, rules_),
-      ComputeRecoveryHeadroom(ledger_, streams_, stream_, draft_, rules_.priority, resource));
+  return ComputeSeekHeadroom(resource, rules_) +
+         static_cast<LoadUnits>(SumClaimsAhead(resource).load);
+}
+
+std::optional<ClosureReason> CapacityCheck::FindWaiterReason(const LedgerResource& resource) const {
+  return rules_.priority == Priority::kAdmission ? resource.waiters.FindFirstReason()
+                                                 : std::nullopt;
 }
 
 bool CapacityCheck::FitsUpperBounds(LedgerResource& resource, LoadUnits added_peak) const {
@@ -103,10 +113,10 @@ bool CapacityCheck::FitsUpperBounds(LedgerResource& resource, LoadUnits added_pe
   const LoadUnits kept_free = resource.budget.held + ComputeHeadroom(resource);
   return bounds.peak_demand + added_peak + kept_free <=
              std::min(resource.budget.GetAvailableRate(), resource.GetNearlyFullLoad()) &&
-         !ExceedsFloorLimit(resource, bounds.floor + added_peak);
+         !ExceedsFloorLimit(resource, bounds.floor + added_peak + SumClaimsAhead(resource).floor);
 }
 
-bool CapacityCheck::ExceedsFloorLimit(const LedgerResource& resource, LoadUnits floor_sum) const {
+bool CapacityCheck::ExceedsFloorLimit(const LedgerResource& resource, int64_t floor_sum) const {
   return floor_sum + ComputeSeekHeadroom(resource, rules_) / 2 > resource.budget.floor_limit;
 }
 
@@ -116,7 +126,12 @@ PlacementFailure CapacityCheck::CheckCapacities(const Claim& claim, const BlockL
   const bool is_optional = rules_.priority <= Priority::kUpgrade;
   const bool needs_measurement = is_optional || (rules_.needs_measurement && !claim.is_backup());
   const LoadUnits held = is_optional ? budget.held : 0;
-  const LoadUnits limit = budget.limit - ComputeHeadroom(*claim.resource);
+  LoadUnits limit = budget.limit - ComputeHeadroom(*claim.resource);
+  // A backup that only shares the present spare takes nothing from the waiters.
+  if (claim.is_backup() && !claim.resource->waiters.empty()) {
+    limit = std::max(limit, budget.limit - std::max(claim.resource->FindHeadroom(),
+                                                    ComputeSeekHeadroom(*claim.resource, rules_)));
+  }
   if (fits((needs_measurement ? std::min(budget.GetAvailableRate(), limit) : limit) - held))
     return std::nullopt;
   const ResourceId id = claim.resource->id;
@@ -124,7 +139,8 @@ PlacementFailure CapacityCheck::CheckCapacities(const Claim& claim, const BlockL
     unmeasured_loads_.emplace_back(id, load.FindPeak());
     return Shortage{RefusalReason::kUnmeasured, id};
   }
-  return Shortage{claim.is_backup() ? RefusalReason::kNoBackup : RefusalReason::kNoCapacity, id};
+  return Shortage{claim.is_backup() ? RefusalReason::kNoBackup : RefusalReason::kNoCapacity, id,
+                  FindWaiterReason(*claim.resource)};
 }
 
 bool CapacityCheck::MustLeaveViewerFloor(const LedgerResource& resource) const {
@@ -184,8 +200,9 @@ PlacementFailure CapacityCheck::CheckPrimary(const Claim& claim) {
 
   const bool is_urgent = rules_.priority >= Priority::kUrgent;
   if (!is_urgent && added_floor > 0 &&
-      ExceedsFloorLimit(resource, sum.reserved().floor() + added_floor + viewer_floor)) {
-    return shortage;
+      ExceedsFloorLimit(resource, sum.reserved().floor() + added_floor + viewer_floor +
+                                      SumClaimsAhead(resource).floor)) {
+    return Shortage{RefusalReason::kNoCapacity, resource.id, FindWaiterReason(resource)};
   }
   SpareRule spare{.covers_any_failure = !is_urgent};
   if (rules_.priority == Priority::kUrgent) {

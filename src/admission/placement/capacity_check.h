@@ -48,11 +48,14 @@ class CapacityCheck {
   bool ExceedsEmptyResource(const Claim& claim);
   // Several fills must not take the whole floor limit, or an idle link would admit nobody.
   bool MustLeaveViewerFloor(const LedgerResource& resource) const;
+  WaiterClaim SumClaimsAhead(const LedgerResource& resource) const;
   // What the draft must leave free on `resource`, besides the spare and the holds.
   LoadUnits ComputeHeadroom(const LedgerResource& resource) const;
+  // Names the waiters if a play fails beside them.
+  std::optional<ClosureReason> FindWaiterReason(const LedgerResource& resource) const;
   // A sufficient test that `added_peak` fits and leaves the resource not nearly full.
   bool FitsUpperBounds(LedgerResource& resource, LoadUnits added_peak) const;
-  bool ExceedsFloorLimit(const LedgerResource& resource, LoadUnits floor_sum) const;
+  bool ExceedsFloorLimit(const LedgerResource& resource, int64_t floor_sum) const;
   PlacementFailure CheckCapacities(const Claim& claim, const BlockLoad& load, auto fits);
   // The result has at least the load of `kind`.
   const StreamLoad& GetLoad(LoadKind kind);

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "admission/cache/seek_copies.h"
+#include "admission/placement/waiter_claims.h"
 #include "admission/replanning/path_repair.h"
 
 namespace wavelength {
@@ -119,7 +120,7 @@ bool BatchReplanner::MayUpgrade(const PlannedStream& stream, ExpectedLoads& expe
       links.push_back(*link);
     } else {
       // Otherwise other regions would fill this link while the stream waits for an earlier one.
-      CloseForUpgrade(stream, claim.resource->id);
+      AwaitUpgrade(stream, claim.resource->id);
       has_capacity = false;
     }
   }
@@ -135,7 +136,7 @@ std::optional<ResourceId> BatchReplanner::FindUpgradeLink(const PlannedStream& s
     LedgerResource& resource = ledger_.GetResource(id);
     const auto expected = expected_loads.find(id);
     return ledger_.now() >= resource.budget.hold_down_until &&
-           resource.FindHeadroom() >=
+           resource.FindUnclaimedHeadroom(WaiterKind::kUpgrade) >=
                load + (expected == expected_loads.end() ? 0 : expected->second);
   };
   if (has_room(link, added_load)) return link;
@@ -154,7 +155,7 @@ std::optional<ResourceId> BatchReplanner::FindUpgradeLink(const PlannedStream& s
   return std::nullopt;
 }
 
-void BatchReplanner::CloseForUpgrade(const PlannedStream& stream, ResourceId resource) {
+void BatchReplanner::AwaitUpgrade(const PlannedStream& stream, ResourceId resource) {
   // A viewer may stay at a rendition that new plays get too, unless it has had a better one.
   const uint32_t former_rendition =
       std::ranges::min(stream.reservation.splices, {}, &StreamSplice::rendition).rendition;
@@ -168,7 +169,7 @@ void BatchReplanner::CloseForUpgrade(const PlannedStream& stream, ResourceId res
           budget.unrestricted_limit + budget.GetOtherShards(ledger_.now()).limit;
   if ((stream.reservation.rendition() > acceptable_rendition && !exceeds_empty_link) ||
       IsLagging(stream)) {
-    ledger_.CloseToAdmissions(resource, ClosureReason::kUpgrade);
+    AwaitRendition(ledger_, stream, stream.renditions.best, resource, WaiterKind::kUpgrade);
   }
 }
 
@@ -337,7 +338,7 @@ void BatchReplanner::UpgradeStream(ReportedStream& reported) {
     return reported.RecordChange(pb::CAUSE_UPGRADE);
   }
   if (failure->resource && !failure->exceeds_empty_resource) {
-    CloseForUpgrade(stream, *failure->resource);
+    AwaitUpgrade(stream, *failure->resource);
   }
   // The best rendition may fit after a probe.
   if (is_lagging || failure->reason == RefusalReason::kUnmeasured) return;

@@ -31,7 +31,7 @@ class BatchReplanner {
   std::optional<ResourceId> FindUpgradeLink(const PlannedStream& stream, ResourceId link,
                                             LoadUnits added_load,
                                             const ExpectedLoads& expected_loads);
-  void CloseForUpgrade(const PlannedStream& stream, ResourceId resource);
+  void AwaitUpgrade(const PlannedStream& stream, ResourceId resource);
   void ReplanOffPlanStream(ReportedStream& reported);
   void SuspendStream(ReportedStream& reported, std::optional<ResourceId> link);
   // Gives a stream that its cache fill cannot supply an origin or a lower rendition, or suspends it

@@ -179,24 +179,38 @@ PathRepair::Repair PathRepair::ReprotectStream(const StreamTableEntry& entry) {
   };
   if (!awaits_backup_relay() && !awaits_backup_origin()) return MoveBackupOffDroppedLink(stream);
   const PlacementFailure failure = placer_.ChangePath(stream, {Priority::kUrgent});
-  const auto can_be_backup_relay = [&](NodeIndex relay) {
-    return CanDeparturesYieldBackup(stream, relay, path.relay);
-  };
-  if (awaits_backup_relay() && std::ranges::any_of(stream.region->relays, can_be_backup_relay))
-    ledger_.CloseToAdmissions({path.relay}, ClosureReason::kReprotection);
-  if (awaits_backup_origin()) CloseLinksForBackupOrigin(stream);
+  if (awaits_backup_relay()) AwaitBackupRelay(stream);
+  if (awaits_backup_origin()) AwaitBackupOrigin(stream);
   return CountAttempt(failure, pb::CAUSE_REPROTECTION);
 }
 
-void PathRepair::CloseLinksForBackupOrigin(const PlannedStream& stream) {
-  const StreamPath& path = stream.reservation.path;
+void PathRepair::AwaitBackupRelay(const PlannedStream& stream) {
+  const Reservation& reservation = stream.reservation;
+  const PlacementRules rules{Priority::kUrgent};
+  NodeRanker ranker(ledger_, streams_.cache(), random_, stream, rules);
+  for (const NodeIndex relay : ranker.RankBackupRelays(reservation)) {
+    if (!CanDeparturesYieldBackup(stream, relay, reservation.path.relay)) continue;
+    for (const ResourceKind kind : {ResourceKind::kEgress, ResourceKind::kIngress}) {
+      if (kind == ResourceKind::kIngress && !reservation.uses_origin()) continue;
+      ledger_.AddWaiter({relay, kind}, stream.id, WaiterKind::kBackup, GetBackupRate(stream),
+                        Rate());
+    }
+    return;
+  }
+}
+
+void PathRepair::AwaitBackupOrigin(const PlannedStream& stream) {
+  const Reservation& reservation = stream.reservation;
+  const StreamPath& path = reservation.path;
+  // A cache fill has no client, and so no curve rate.
+  const Rate rate =
+      reservation.send ? stream.GetCurveRate(reservation.rendition()) : reservation.fetch_floor;
   const auto is_too_small = [&](const LedgerResource* link) {
     return Rate(ledger_.GetLimit(link->id)) < GetBackupRate(stream);
   };
   const auto find_free_capacity = [](LedgerResource* link) {
     return link->budget.limit - link->FindPeakDemand();
   };
-  bool has_closed_link = false;
   for (const NodeIndex origin : topology_.FindOrigins(*stream.title)) {
     if (!CanDeparturesYieldBackup(stream, origin, path.origin)) continue;
     auto links = ledger_.ListFetchLinks(origin, path.relay);
@@ -204,32 +218,8 @@ void PathRepair::CloseLinksForBackupOrigin(const PlannedStream& stream) {
                           return !link->CarriesFetch(path.origin, path.relay);
                         });
     if (std::ranges::any_of(backup_links, is_too_small)) continue;
-    // Streams that do not cross a shared link take none of its capacity, whatever their origin.
-    const ResourceId bottleneck = std::ranges::min(backup_links, {}, find_free_capacity)->id;
-    ledger_.CloseToAdmissions(bottleneck.is_shared_link() ? bottleneck : ResourceId{path.origin},
-                              ClosureReason::kReprotection);
-    has_closed_link = true;
-  }
-  if (has_closed_link) RequestShareForBackup(stream);
-}
-
-void PathRepair::RequestShareForBackup(const PlannedStream& stream) {
-  const Reservation& reservation = stream.reservation;
-  const StreamPath& path = reservation.path;
-  // A cache fill has no client, and so no curve rate.
-  const Rate rate =
-      reservation.send ? stream.GetCurveRate(reservation.rendition()) : reservation.fetch_floor;
-  const LoadUnits load = ledger_.scale().ConvertLoad(rate.count());
-  const auto lacks_capacity = [&](LedgerResource* link) {
-    return !link->CarriesFetch(path.origin, path.relay) &&
-           link->FindPeakDemand() + load > link->budget.limit;
-  };
-  for (const NodeIndex origin : topology_.FindOrigins(*stream.title)) {
-    LedgerResource& egress = ledger_.GetResource({origin, ResourceKind::kEgress});
-    if (topology_.IsUp(origin) && egress.budget.limit >= load && lacks_capacity(&egress) &&
-        std::ranges::count_if(ledger_.ListFetchLinks(origin, path.relay), lacks_capacity) == 1) {
-      return ledger_.RequestShare(egress.id);
-    }
+    ledger_.AddWaiter(std::ranges::min(backup_links, {}, find_free_capacity)->id, stream.id,
+                      WaiterKind::kBackup, rate, Rate());
   }
 }
 

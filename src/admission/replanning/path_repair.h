@@ -20,8 +20,8 @@ PlacementFailure LeaveCacheFill(StreamPlacer& placer, const PlannedStream& strea
 class PathRepair {
  public:
   // The arguments must outlive this object.
-  PathRepair(Ledger& ledger, StreamTable& streams, StreamPlacer& placer)
-      : ledger_(ledger), streams_(streams), placer_(placer) {}
+  PathRepair(Ledger& ledger, StreamTable& streams, StreamPlacer& placer, Random& random)
+      : ledger_(ledger), streams_(streams), placer_(placer), random_(random) {}
 
   void RepairPaths(std::vector<StreamChange>& changes);
 
@@ -33,11 +33,10 @@ class PathRepair {
   // Moves a backup that no longer fits its link. The stream keeps it if no other node has capacity.
   Repair MoveBackupOffDroppedLink(const PlannedStream& stream);
   void UpdateLinksWithoutSpare();
-  // For each possible backup origin, closes the shared link that is its bottleneck, or else the
-  // stream's own origin.
-  void CloseLinksForBackupOrigin(const PlannedStream& stream);
-  // Requests the share of an origin whose own link is all that keeps it from being the backup.
-  void RequestShareForBackup(const PlannedStream& stream);
+  // Waits for the relay that the stream's next attempt tries first.
+  void AwaitBackupRelay(const PlannedStream& stream);
+  // Waits for the bottleneck link of each possible backup origin.
+  void AwaitBackupOrigin(const PlannedStream& stream);
   Repair CountAttempt(const PlacementFailure& failure, pb::ChangeCause cause);
 
   // A quick test that reads nothing but `entry`.
@@ -52,6 +51,7 @@ class PathRepair {
   Ledger& ledger_;
   StreamTable& streams_;
   StreamPlacer& placer_;
+  Random& random_;
   const Topology& topology_ = ledger_.topology();
   StreamScan scan_;
   uint64_t change_count_ = 0;  // Of the nodes' availability and the replicas' damage.
