@@ -19,6 +19,8 @@ constexpr Duration kWaitMargin = 3s;
 // A timeout is decided this long before the deadline, so that its answer is on time even across a
 // controller takeover.
 constexpr Duration kAnswerTime = 1500ms;
+// A window that has just started can supply a start within this time.
+constexpr Duration kWindowWait = 5s;
 constexpr Duration kMaxRetryAfter = 30s;
 // The forecast relies on this fraction of the early departures seen within about this time.
 constexpr double kTrustedDepartureFraction = 0.6;
@@ -118,6 +120,7 @@ AdmissionQueue::QueueKey AdmissionQueue::ChooseQueue(const PlannedStream& stream
                                                      const Shortage& shortage) const {
   const Region& region = *stream.region;
   if (shortage.reason == RefusalReason::kUnmeasured) return {QueueKind::kProbe, region.index};
+  if (shortage.awaits_window) return {QueueKind::kWindow, region.index, {}, stream.title_version()};
   const std::optional<ResourceId> link = shortage.resource;
   if (link ? shortage.exceeds_empty_resource : HasRelaysForAdmission(region)) {
     return {QueueKind::kRecovery, region.index, {}, stream.title_version()};
@@ -196,6 +199,7 @@ PlacementFailure AdmissionQueue::FindWaitingShortage(const Region& region) {
 Duration AdmissionQueue::ForecastWait(const PlannedStream& stream, const Shortage& shortage,
                                       Duration horizon) {
   const LedgerTime now = ledger_.now();
+  if (shortage.awaits_window) return kWindowWait;
   const Queue& queue = queues_[ChooseQueue(stream, shortage)];
   if (shortage.reason == RefusalReason::kUnmeasured) {
     const Rate rate = FindUnreservedRate(ledger_, *stream.region, *shortage.resource);
@@ -267,7 +271,8 @@ bool AdmissionQueue::ServeHead(QueueKey key, Queue& queue, std::vector<StreamCha
     changes.push_back({stream.id, pb::CAUSE_DEQUEUE, pb::CLOCK_STARTS_ON_CONNECT});
     return true;
   }
-  if (failure->reason == RefusalReason::kUnmeasured || ChooseQueue(stream, *failure) == key) {
+  if (failure->reason == RefusalReason::kUnmeasured || key.kind == QueueKind::kWindow ||
+      ChooseQueue(stream, *failure) == key) {
     if (failure->reason == RefusalReason::kUnmeasured) {
       ledger_.RaiseUnmeasuredDemand(*failure->resource,
                                     ledger_.scale().ConvertLoad(queue.mean_demand.count()));
@@ -283,7 +288,7 @@ bool AdmissionQueue::ServeHead(QueueKey key, Queue& queue, std::vector<StreamCha
 void AdmissionQueue::ServeRequests(std::vector<StreamChange>& changes) {
   if (queue_keys_.empty()) return;
   std::erase_if(queues_, [](const auto& entry) {
-    return entry.first.kind == QueueKind::kRecovery && entry.second.arrivals.empty();
+    return entry.first.title_version != 0 && entry.second.arrivals.empty();
   });
   for (const auto& [link, waiters] : waiters_by_link_) PublishFirstArrival(link);
   const size_t max_size = changes.size() + kMaxChangesPerCall;

@@ -38,14 +38,15 @@ class AdmissionQueue {
  private:
   // Requests that wait only for a probe hold back no other request, except in a burst. Nor do
   // those that no departure can help, because a node is unavailable or a whole link is too slow.
-  enum class QueueKind { kRegion, kLink, kProbe, kRecovery };
+  // Nor do those that wait for a window of their title to open.
+  enum class QueueKind { kRegion, kLink, kProbe, kRecovery, kWindow };
   struct QueueKey {
     auto operator<=>(const QueueKey&) const = default;
 
     QueueKind kind = QueueKind::kRegion;
     uint32_t region_index = 0;   // Unless `kind` is kLink.
     ResourceId link;             // An origin's egress or a shared link.
-    uint64_t title_version = 0;  // Only if `kind` is kRecovery.
+    uint64_t title_version = 0;  // Only if `kind` is kRecovery or kWindow.
   };
   using TimedStream = std::pair<LedgerTime, StreamId>;
   using RequestRates = std::pair<Rate, Rate>;  // The curve rates of the best and lowest rendition.

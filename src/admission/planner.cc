@@ -5,6 +5,7 @@
 #include "admission/admission_queue.h"
 #include "admission/busy_scene_cache.h"
 #include "admission/cache/cache_policy.h"
+#include "admission/cache/window_policy.h"
 #include "admission/ledger/resource_usage.h"
 #include "admission/logged_load.h"
 #include "admission/placement/start_burst.h"
@@ -105,6 +106,11 @@ struct Planner::Components {
     return *this;
   }
 
+  void CountReservation(const PlannedStream& stream, int sign) {
+    queue.CountReservation(stream, sign);
+    window_policy.CountReservation(stream, sign);
+  }
+
   // Returns false if `stream` would not fit even with that spare.
   bool RequestSpareOfOtherShards(const PlannedStream& stream, const Shortage& shortage) {
     if (!shortage.resource || shortage.closure || shortage.exceeds_empty_resource) return false;
@@ -139,7 +145,10 @@ struct Planner::Components {
     const bool is_final =
         !failure || failure->reason != RefusalReason::kUnmeasured || queues_for_probe;
     if (is_final) cache_policy.CountRequest(stream, failure ? viewer_key : 0);
+    if (is_final) window_policy.CountPlay(stream);
     if (!failure) return std::nullopt;
+    failure->awaits_window =
+        failure->reason != RefusalReason::kUnmeasured && window_policy.IsWindowOpening(stream);
     // Such a request is not queued, because a queue would start all of its streams at once.
     if (failure->resource && !failure->resource->is_shared_link() &&
         ledger.GetResource({failure->resource->node}).budget.FindClosure(ledger.now()) ==
@@ -178,10 +187,11 @@ struct Planner::Components {
 
   Random random;
   Ledger ledger;
-  StreamTable streams{ledger, std::bind_front(&AdmissionQueue::CountReservation, &queue)};
+  StreamTable streams{ledger, std::bind_front(&Components::CountReservation, this)};
   StreamPlacer placer{ledger, streams, random};
   PlaybackPlanner playback{ledger, streams, placer};
   CachePolicy cache_policy;
+  WindowPolicy window_policy{ledger, streams, placer, cache_policy};
   AdmissionQueue queue{ledger, streams, placer};
   PathRepair path_repair{ledger, streams, placer, random};
   BatchReplanner replanner{ledger, streams, placer, random};
@@ -202,11 +212,11 @@ void Planner::StartLedgerWorker() { components_->ledger.StartWorker(); }
 void Planner::SetNode(NodeIndex index, const NodeDescription& node, LedgerTime now) {
   Components& state = components_->AdvanceTo(now);
   const auto changes = state.ListRegionChanges(index, node);
-  for (const auto& [stream, region] : changes) state.queue.CountReservation(*stream, -1);
+  for (const auto& [stream, region] : changes) state.CountReservation(*stream, -1);
   state.ledger.SetNode(index, node);
   for (const auto& [stream, region] : changes) {
     stream->region = region;
-    state.queue.CountReservation(*stream, 1);
+    state.CountReservation(*stream, 1);
   }
 }
 
@@ -365,6 +375,7 @@ std::vector<StreamChange> Planner::RunMaintenance(LedgerTime now) {
   components_->replanner.ClearIdleLinks(changes);
   components_->path_repair.RepairPaths(changes);
   components_->cache_policy.MaintainFills(changes);
+  components_->window_policy.MaintainWindows(changes);
   components_->queue.ServeRequests(changes);
   return changes;
 }

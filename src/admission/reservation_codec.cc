@@ -176,6 +176,8 @@ void EncodeReservation(const PlannedStream& stream, pb::Reservation& message) {
   message.set_skipped_delay_us(reservation.skipped_delay.count());
   EncodeInitialGuard(reservation.initial_guard, message);
   message.set_cache_fill_id(reservation.cache_fill_id);
+  message.set_cohort_start_us(reservation.cohort.start_time.count());
+  message.set_cohort_span_us(reservation.cohort.span.count());
   message.set_stopped_clock_us(reservation.stopped_position.time.count());
   message.set_stopped_offset(reservation.stopped_position.offset.count());
   message.set_queue_deadline_us(reservation.queue_deadline.count());
@@ -197,6 +199,7 @@ Reservation DecodeReservation(RenditionLadder ladder, const pb::Reservation& mes
       .initial_guard = {Duration(message.initial_guard_us()),
                         Duration(message.guard_growth_clock_us())},
       .cache_fill_id = message.cache_fill_id(),
+      .cohort = {Duration(message.cohort_span_us()), LedgerTime(message.cohort_start_us())},
       .stopped_position = {Duration(message.stopped_clock_us()), Bytes(message.stopped_offset())},
       .queue_deadline = LedgerTime(message.queue_deadline_us()),
       .fill_rate = Rate(message.fill_rate_bps()),
@@ -242,7 +245,11 @@ void EncodePlan(const PlannedStream& stream, pb::ClockMode clock_mode, const Top
     AppendPoint(start, *plan.mutable_send_schedule());
     AppendPoint(start, *plan.mutable_fetch_schedule());
   }
-  if (reservation.is_cache_fill()) {
+  if (stream.window_schedule) {
+    for (const SchedulePoint point : std::span(stream.window_schedule->head).subspan(1)) {
+      AppendPoint(point, *plan.mutable_fetch_schedule());
+    }
+  } else if (reservation.is_cache_fill()) {
     AppendPoint({start.time + (end_offset - start.offset) / reservation.fill_rate, end_offset},
                 *plan.mutable_fetch_schedule());
   }
@@ -256,6 +263,7 @@ void EncodePlan(const PlannedStream& stream, pb::ClockMode clock_mode, const Top
   }
   plan.set_is_stock_player(stream.is_stock_player);
   plan.set_is_cache_fill(reservation.is_cache_fill());
+  plan.set_is_cache_window(stream.window_schedule != nullptr);
   EncodeInitialGuard(reservation.initial_guard, plan);
   plan.set_cache_fill_id(reservation.cache_fill_id);
 }

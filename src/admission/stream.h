@@ -5,6 +5,7 @@
 #include <string>
 #include <vector>
 
+#include "admission/cache/window_schedule.h"
 #include "admission/stream_types.h"
 #include "admission/topology.h"
 #include "base/admission_config.h"
@@ -34,6 +35,7 @@ struct Reservation {
   Duration skipped_delay{};
   InitialGuard initial_guard;
   StreamId cache_fill_id = 0;
+  Cohort cohort;  // Of a cache fill, or of the one that supplies the stream.
 
   SchedulePoint stopped_position;
   LedgerTime queue_deadline{};
@@ -51,6 +53,10 @@ struct Reservation {
   SchedulePoint GetStartPoint() const {
     if (!send) return stopped_position;
     return {send->prefix.front().time + skipped_delay, send->prefix.front().offset};
+  }
+  // A stream that is not playing would have this one if it started at `time`.
+  LedgerTime GetClockOriginAt(LedgerTime time) const {
+    return send ? clock_origin : time - stopped_position.time;
   }
   // These two require a send schedule.
   Duration GetStartupEndClock() const { return GetStartPoint().time + startup_delay; }
@@ -112,6 +118,7 @@ struct PlannedStream {
   Reservation reservation;
   Keyframe first_keyframe;  // Of reservation.splices; StreamTable keeps it, for every reply.
   std::optional<FillProgress> fill_progress;
+  std::shared_ptr<const WindowSchedule> window_schedule;  // Of a window; StreamTable keeps it.
   UnmeasuredAborts unmeasured_aborts;
   bool is_displaced = false;  // A pinned title needs this cache fill's buffer.
 

@@ -210,6 +210,14 @@ Reservation StreamTable::ExchangeReservation(StreamTableEntry& entry, Reservatio
   const std::vector<StreamSplice>& splices = stream.reservation.splices;
   stream.first_keyframe =
       splices.empty() ? Keyframe() : GetSpliceKeyframe(stream.ladder, splices.front());
+  const Reservation& next = stream.reservation;
+  if (!next.is_cache_fill() || !next.has_path() || next.cohort.is_whole()) {
+    stream.window_schedule.reset();
+  } else if (!stream.window_schedule || next.fill_rate != reservation.fill_rate ||
+             next.stopped_position != reservation.stopped_position) {
+    stream.window_schedule = std::make_shared<WindowSchedule>(
+        ComputeWindowSchedule(stream.ladder, next, ledger_.config().byte_scale));
+  }
   cache_.CountReservation(stream, 1);
   listener_(stream, 1);
   entry.path = stream.reservation.path;

@@ -19,6 +19,11 @@ struct StreamTableEntry {
                         (uses_origin && link.CarriesFetch(path.origin, path.relay)));
   }
 
+  // After a failed move to a cache. Windows leave thousands of such streams on full relays.
+  void PostponeAbsorption(const Ledger& ledger) {
+    if (ledger.config().cache_windows) next_absorption_time = ledger.now() + 10s;
+  }
+
   std::unique_ptr<PlannedStream> stream;
   StreamPath path;
   uint64_t title_version = 0;
@@ -32,6 +37,8 @@ struct StreamTableEntry {
   // The earliest times of the next background attempts.
   LedgerTime next_repair_time{};
   LedgerTime next_replan_time{};
+  LedgerTime next_absorption_time{};
+  LedgerTime next_move_time{};  // To another origin, for the sake of a cache fill.
   // Since when its cache fill cannot supply its whole schedule, and no origin has capacity for it.
   LedgerTime fill_shortage_time = LedgerTime::max();
 };

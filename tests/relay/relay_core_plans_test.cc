@@ -91,6 +91,43 @@ TEST_F(RelayCoreTest, SwitchBetweenCachedRenditionsReadsNothingFromTheOrigin) {
   EXPECT_EQ(read_sizes_["origin-0"], 0_B);
 }
 
+TEST_F(RelayCoreTest, WindowSuppliesAStreamFromABufferShorterThanTheTitle) {
+  pb::StreamPlan window = MakeConstantRatePlan(100, kRate, 60s, /*lead=*/2s);
+  window.set_is_cache_fill(true);
+  window.set_is_cache_window(true);
+  window.set_origin("origin-2");
+  window.set_relay_buffer_bytes((kRate * 10s).count());
+  InstallPlan(window);
+  RunFor(3s);
+  pb::StreamPlan plan = MakePlan(1);
+  plan.set_cache_fill_id(100);
+  const Viewer& viewer = PlayStream(plan);
+  for (int second = 0; second < 62; ++second) {
+    RunFor(1s);
+    ASSERT_LE(resources_.allocator().GetAllocatedSize(),
+              kRate * 10s + resources_.allocator().block_size() * 2);
+  }
+  EXPECT_TRUE(viewer.body == MakeMedia(0, 0_B, kRate * 60s));
+  EXPECT_EQ(read_sizes_["origin-0"], 0_B);
+  EXPECT_THAT(GetReports(pb::REPORT_OFF_PLAN), SizeIs(0));
+}
+
+TEST_F(RelayCoreTest, StreamBehindItsWindowGetsNoByteAndIsReported) {
+  pb::StreamPlan window = MakeConstantRatePlan(100, kRate, 60s, /*lead=*/2s);
+  window.set_is_cache_fill(true);
+  window.set_is_cache_window(true);
+  window.set_origin("origin-2");
+  window.set_relay_buffer_bytes((kRate * 10s).count());
+  InstallPlan(window);
+  RunFor(15s);
+  pb::StreamPlan plan = MakePlan(1);
+  plan.set_cache_fill_id(100);
+  const Viewer& viewer = PlayStream(plan);
+  RunFor(1s);
+  EXPECT_EQ(viewer.size(), 0_B);
+  EXPECT_THAT(GetReports(pb::REPORT_OFF_PLAN), SizeIs(1));
+}
+
 TEST_F(RelayCoreTest, SwitchAtASentByteIsRejectedOrMissed) {
   const Viewer& viewer = PlayStream(MakePlan(1));
   RunFor(5s);

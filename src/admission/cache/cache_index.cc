@@ -12,6 +12,41 @@ namespace {
 // How far a relay's writes can be behind the reserved schedule.
 constexpr Duration kMaxSendLag = kStartTolerance + kAmpleBufferWriteInterval;
 
+constexpr Duration kWindowCatchUpTime = 30s;
+
+Bytes GetFillEndOffset(const PlannedStream& fill) {
+  return ComputeEndOffset(fill.ladder, fill.reservation.splices.back());
+}
+
+// `offset` is a stream offset of the fill.
+LedgerTime ComputePlannedTime(const PlannedStream& fill, Bytes offset) {
+  const Reservation& plan = fill.reservation;
+  const auto [start_clock, start_offset] = plan.stopped_position;
+  if (!fill.window_schedule || offset <= start_offset) {
+    return plan.clock_origin + start_clock + (offset - start_offset) / plan.fill_rate;
+  }
+  return plan.clock_origin + FindLastTimeAtOffset(fill.window_schedule->head, offset - 1_B);
+}
+
+Duration ComputeLag(const PlannedStream& fill) {
+  const std::optional<FillProgress>& progress = fill.fill_progress;
+  if (!progress) return 0s;
+  // A window whose buffer is full waits for its next byte.
+  const Bytes offset = progress->offset + (fill.window_schedule ? 1_B : 0_B);
+  const Duration lag = progress->time - ComputePlannedTime(fill, offset);
+  return lag > kStartTolerance ? lag : 0s;
+}
+
+// The time from which `fill` cannot be overtaken by a send schedule of `reservation`.
+LedgerTime ComputeSafeTime(const PlannedStream& fill, const Reservation& reservation) {
+  if (!fill.window_schedule) return ComputeArrivalTime(fill);
+  const bool is_covered =
+      reservation.send->stored->buffer_size() <= fill.window_schedule->client_buffer_size &&
+      reservation.clock_origin + kCohortLead >=
+          fill.reservation.cohort.start_time + kStartTolerance + ComputeLag(fill);
+  return is_covered ? ComputeSteadyTime(fill) : ComputeArrivalTime(fill);
+}
+
 // True if `fill` has the stream's bytes from `splice` up to `end_offset` when each is due.
 bool SuppliesSplice(const PlannedStream& fill, const PlannedStream& stream,
                     const Reservation& reservation, const StreamSplice& splice, Bytes end_offset,
@@ -25,16 +60,19 @@ bool SuppliesSplice(const PlannedStream& fill, const PlannedStream& stream,
     // first. On the relays that it already relies on, it may wait for them.
     const StreamPath& path = stream.reservation.path;
     const NodeIndex relay = fill.reservation.path.relay;
-    const bool relies_on_fill =
-        stream.reservation.is_cached() && (relay == path.relay || relay == path.backup_relay);
+    const bool relies_on_fill = stream.reservation.is_cached() &&
+                                stream.reservation.cohort == fill.reservation.cohort &&
+                                (relay == path.relay || relay == path.backup_relay);
     const Bytes offset = reservation.stopped_position.offset + stream.client_buffer_size;
     return relies_on_fill || arrives_by(std::min(offset, end_offset), now);
   }
   const Duration clock = now - reservation.clock_origin;
   // A stored schedule that is slower than the fill cannot overtake it.
-  const Duration last_clock = send->stored->curve_rate() <= fill.reservation.fill_rate
-                                  ? clock
-                                  : ComputeArrivalTime(fill) - reservation.clock_origin;
+  // A window runs at its fill_rate only until its steady point.
+  const LedgerTime safe_time = ComputeSafeTime(fill, reservation);
+  const bool is_slower = send->stored->curve_rate() <= fill.reservation.fill_rate &&
+                         (!fill.window_schedule || safe_time == ComputeSteadyTime(fill));
+  const Duration last_clock = is_slower ? clock : safe_time - reservation.clock_origin;
   const Polyline points = ClipPolyline(send->ListPoints(std::max(clock, last_clock)), clock);
   return std::ranges::all_of(points, [&](SchedulePoint point) {
     const Bytes offset = std::clamp(point.offset, splice.stream_offset, end_offset);
@@ -45,39 +83,54 @@ bool SuppliesSplice(const PlannedStream& fill, const PlannedStream& stream,
 
 }  // namespace
 
-SchedulePoint ComputeFillPosition(const Reservation& fill, LedgerTime time) {
-  const auto [start_clock, start_offset] = fill.stopped_position;
-  const Duration clock = time - fill.clock_origin;
-  return {clock, start_offset + fill.fill_rate * (clock - start_clock)};
+SchedulePoint ComputeFillPosition(const PlannedStream& fill, LedgerTime time) {
+  const Reservation& plan = fill.reservation;
+  const auto [start_clock, start_offset] = plan.stopped_position;
+  const Duration clock = time - plan.clock_origin;
+  return {clock, fill.window_schedule ? EvaluatePolyline(fill.window_schedule->head, clock)
+                                      : start_offset + plan.fill_rate * (clock - start_clock)};
 }
 
 LedgerTime ComputeArrivalTime(const PlannedStream& fill, Bytes offset) {
-  const Reservation& plan = fill.reservation;
-  offset = std::min(offset, plan.relay_buffer_size);
-  const auto compute_planned_time = [&](Bytes end_offset) {
-    const auto [start_clock, start_offset] = plan.stopped_position;
-    return plan.clock_origin + start_clock + (end_offset - start_offset) / plan.fill_rate;
-  };
-  const LedgerTime planned_time = compute_planned_time(offset) + kStartTolerance;
+  offset = std::min(offset, fill.ladder[fill.reservation.rendition()].size()) -
+           fill.first_keyframe.offset;
+  const LedgerTime planned_time = ComputePlannedTime(fill, offset) + kStartTolerance;
   const std::optional<FillProgress>& progress = fill.fill_progress;
-  if (!progress) return planned_time;
-  if (offset <= progress->offset) return std::min(planned_time, progress->time);
-  const Duration lag = progress->time - compute_planned_time(progress->offset);
-  return lag > kStartTolerance ? planned_time + lag : planned_time;
+  if (progress && offset <= progress->offset) return std::min(planned_time, progress->time);
+  return planned_time + ComputeLag(fill);
+}
+
+LedgerTime ComputeSteadyTime(const PlannedStream& window) {
+  return window.reservation.clock_origin + window.window_schedule->steady_point.time +
+         kStartTolerance + ComputeLag(window);
+}
+
+bool IsInCohort(const PlannedStream& stream, const Reservation& reservation, Cohort cohort,
+                LedgerTime now) {
+  if (cohort.is_whole()) return true;
+  const LedgerTime clock_origin = reservation.GetClockOriginAt(now);
+  const Reservation& former = stream.reservation;
+  if (!former.is_cached() || former.cohort != cohort) {
+    return clock_origin >= cohort.start_time && clock_origin < cohort.end_time();
+  }
+  // A pause leaves half of the overrun for the stall of a failover.
+  const Duration overrun =
+      former.send && reservation.send ? kMaxCohortOverrun : kMaxCohortOverrun / 2;
+  return clock_origin >= cohort.start_time - kCohortLead &&
+         clock_origin < cohort.end_time() + overrun;
 }
 
 bool IsFillComplete(const PlannedStream& fill, LedgerTime now) {
-  const Bytes size = fill.reservation.relay_buffer_size;
-  return fill.fill_progress ? fill.fill_progress->offset >= size
-                            : now >= ComputeArrivalTime(fill, size);
+  return fill.fill_progress ? fill.fill_progress->offset >= GetFillEndOffset(fill)
+                            : now >= ComputeArrivalTime(fill);
 }
 
 Reservation DraftFillAtRate(const PlannedStream& fill, Rate rate, LedgerTime now) {
   Reservation draft = fill.reservation;
-  draft.stopped_position = ComputeFillPosition(draft, now);
+  draft.stopped_position = ComputeFillPosition(fill, now);
   Bytes& offset = draft.stopped_position.offset;
   offset = std::min(offset, fill.fill_progress ? fill.fill_progress->offset : offset);
-  offset = std::clamp(offset, 0_B, draft.relay_buffer_size - 1_B);
+  offset = std::clamp(offset, 0_B, GetFillEndOffset(fill) - 1_B);
   draft.fill_rate = draft.fetch_floor = rate;
   return draft;
 }
@@ -90,7 +143,8 @@ const PlannedStream* CachedCopy::FindFill(uint32_t rendition) const {
 }
 
 void CacheIndex::UpdateCopy(const PlannedStream& stream, NodeIndex relay, auto update) {
-  auto& copies = copies_by_title_[stream.title_version()];
+  CopiesByCohort& cohorts = copies_by_title_[stream.title_version()];
+  CopiesByRelay& copies = cohorts[stream.reservation.cohort];
   CachedCopy& copy = copies[relay];
   update(copy);
   const Reservation& reservation = stream.reservation;
@@ -99,7 +153,8 @@ void CacheIndex::UpdateCopy(const PlannedStream& stream, NodeIndex relay, auto u
       reservation.is_cache_fill() ? reservation.clock_origin : reservation.planned_at;
   copy.last_use_time = std::max(copy.last_use_time, use_time);
   if (copy.fills.empty() && copy.user_count == 0) copies.erase(relay);
-  if (copies.empty()) copies_by_title_.erase(stream.title_version());
+  if (copies.empty()) cohorts.erase(reservation.cohort);
+  if (cohorts.empty()) copies_by_title_.erase(stream.title_version());
 }
 
 void CacheIndex::CountReservation(const PlannedStream& stream, int sign) {
@@ -108,7 +163,10 @@ void CacheIndex::CountReservation(const PlannedStream& stream, int sign) {
   const StreamPath& path = reservation.path;
   if (reservation.is_cached()) {
     const auto count_user = [sign](CachedCopy& copy) { copy.user_count += sign; };
-    UpdateCopy(stream, path.relay, count_user);
+    UpdateCopy(stream, path.relay, [&](CachedCopy& copy) {
+      count_user(copy);
+      copy.reader_count += sign;
+    });
     if (path.backup_relay) UpdateCopy(stream, *path.backup_relay, count_user);
   } else if (reservation.is_cache_fill()) {
     cached_sizes_[path.relay] += reservation.relay_buffer_size * sign;
@@ -119,11 +177,25 @@ void CacheIndex::CountReservation(const PlannedStream& stream, int sign) {
   }
 }
 
-const CachedCopy* CacheIndex::FindCopy(uint64_t title_version, NodeIndex relay) const {
+const CacheIndex::CopiesByCohort& CacheIndex::GetCopies(uint64_t title_version) const {
+  static const CopiesByCohort kNoCopies;
   const auto copies = copies_by_title_.find(title_version);
-  if (copies == copies_by_title_.end()) return nullptr;
+  return copies == copies_by_title_.end() ? kNoCopies : copies->second;
+}
+
+const CachedCopy* CacheIndex::FindCopy(uint64_t title_version, NodeIndex relay,
+                                       Cohort cohort) const {
+  const CopiesByCohort& cohorts = GetCopies(title_version);
+  const auto copies = cohorts.find(cohort);
+  if (copies == cohorts.end()) return nullptr;
   const auto copy = copies->second.find(relay);
   return copy == copies->second.end() ? nullptr : &copy->second;
+}
+
+bool CacheIndex::HasCopyOn(uint64_t title_version, NodeIndex relay) const {
+  return std::ranges::any_of(
+      GetCopies(title_version) | std::views::values,
+      [relay](const CopiesByRelay& copies) { return copies.contains(relay); });
 }
 
 bool CacheIndex::HasCompleteCopy(uint64_t title_version, NodeIndex relay) const {
@@ -134,28 +206,46 @@ bool CacheIndex::HasCompleteCopy(uint64_t title_version, NodeIndex relay) const 
 }
 
 int64_t CacheIndex::CountUsers(uint64_t title_version) const {
-  const auto copies = copies_by_title_.find(title_version);
-  if (copies == copies_by_title_.end()) return 0;
   int64_t user_count = 0;
-  for (const auto& [relay, copy] : copies->second) user_count += copy.user_count;
+  for (const auto& [cohort, copies] : GetCopies(title_version)) {
+    for (const auto& [relay, copy] : copies) user_count += copy.user_count;
+  }
   return user_count;
 }
 
 std::vector<const PlannedStream*> CacheIndex::ListFills() const {
   std::vector<const PlannedStream*> fills;
-  for (const auto& [version, copies] : copies_by_title_) {
-    for (const auto& [relay, copy] : copies) std::ranges::copy(copy.fills, back_inserter(fills));
+  for (const auto& [version, cohorts] : copies_by_title_) {
+    for (const auto& [cohort, copies] : cohorts) {
+      for (const auto& [relay, copy] : copies) std::ranges::copy(copy.fills, back_inserter(fills));
+    }
   }
   return fills;
 }
 
-NodeList CacheIndex::ListRelaysWithCopy(uint64_t title_version, const Region& region) const {
+NodeList CacheIndex::ListRelaysWithCopy(uint64_t title_version, const Region& region,
+                                        Cohort cohort) const {
   NodeList relays;
-  const auto copies = copies_by_title_.find(title_version);
-  if (copies == copies_by_title_.end()) return relays;
-  relays.reserve(copies->second.size());
+  const CopiesByCohort& cohorts = GetCopies(title_version);
+  const auto copies = cohorts.find(cohort);
+  if (copies == cohorts.end()) return relays;
+  relays.reserve(region.relays.size());
   std::ranges::set_intersection(copies->second | std::views::keys, region.relays,
                                 std::back_inserter(relays));
+  return relays;
+}
+
+NodeList CacheIndex::ListRelaysWithCopy(const PlannedStream& stream,
+                                        const Reservation& reservation) const {
+  NodeList relays;
+  for (const auto& [cohort, copies] : GetCopies(stream.title_version())) {
+    if (!IsInCohort(stream, reservation, cohort, ledger_.now())) continue;
+    NodeList merged;
+    std::ranges::set_union(relays,
+                           ListRelaysWithCopy(stream.title_version(), *stream.region, cohort),
+                           std::back_inserter(merged));
+    relays = std::move(merged);
+  }
   return relays;
 }
 
@@ -164,33 +254,51 @@ Bytes CacheIndex::GetCachedSize(NodeIndex relay) const {
   return size == cached_sizes_.end() ? 0_B : size->second;
 }
 
-StreamId CacheIndex::FindUsableFill(const PlannedStream& stream, const Reservation& reservation,
-                                    NodeIndex relay) const {
-  const CachedCopy* copy = FindCopy(stream.title_version(), relay);
-  const PlannedStream* lowest_fill = copy ? copy->FindFill(stream.renditions.lowest) : nullptr;
-  if (lowest_fill == nullptr || lowest_fill->is_displaced) return 0;
+const PlannedStream* CacheIndex::FindUsableFill(const PlannedStream& stream,
+                                                const Reservation& reservation,
+                                                NodeIndex relay) const {
+  const Cohort own_cohort = stream.reservation.cohort;
+  if (const PlannedStream* fill = FindUsableFill(stream, reservation, relay, own_cohort))
+    return fill;
+  for (const auto& [cohort, copies] : GetCopies(stream.title_version())) {
+    if (cohort == own_cohort) continue;
+    if (const PlannedStream* fill = FindUsableFill(stream, reservation, relay, cohort)) return fill;
+  }
+  return nullptr;
+}
+
+const PlannedStream* CacheIndex::FindUsableFill(const PlannedStream& stream,
+                                                const Reservation& reservation, NodeIndex relay,
+                                                Cohort cohort) const {
   const LedgerTime now = ledger_.now();
+  if (!IsInCohort(stream, reservation, cohort, now)) return nullptr;
+  const CachedCopy* copy = FindCopy(stream.title_version(), relay, cohort);
+  const PlannedStream* lowest_fill = copy ? copy->FindFill(stream.renditions.lowest) : nullptr;
+  if (lowest_fill == nullptr || lowest_fill->is_displaced) return nullptr;
   const Bytes sent_offset = EstimatePosition(reservation, now - kMaxSendLag).offset;
   Bytes end_offset = ComputeEndOffset(stream.ladder, reservation.splices.back());
   for (const StreamSplice& splice : reservation.splices | std::views::reverse) {
     const PlannedStream* fill = copy->FindFill(splice.rendition);
     if (fill == nullptr || !(IsFillComplete(*fill, now) ||
                              SuppliesSplice(*fill, stream, reservation, splice, end_offset, now))) {
-      return 0;
+      return nullptr;
     }
     end_offset = splice.stream_offset;
     if (end_offset <= sent_offset) break;
   }
-  return copy->FindFill(reservation.rendition())->id;
+  return copy->FindFill(reservation.rendition());
 }
 
 Duration CacheIndex::ComputeFillDelay(const PlannedStream& stream, uint32_t keyframe_index) const {
   const uint32_t lowest = stream.renditions.lowest;
   const KeyframeTable& keyframes = stream.ladder[lowest].keyframes();
   const StreamPath& path = stream.reservation.path;
+  const Cohort cohort = stream.reservation.cohort;
+  const Reservation start{.stopped_position = {keyframes[keyframe_index].time, 0_B}};
+  if (!IsInCohort(stream, start, cohort, ledger_.now())) return kWindowCatchUpTime;
   Duration delay{};
   for (const NodeIndex relay : {path.relay, path.backup_relay.value_or(path.relay)}) {
-    const CachedCopy* copy = FindCopy(stream.title_version(), relay);
+    const CachedCopy* copy = FindCopy(stream.title_version(), relay, cohort);
     const PlannedStream* fill = copy == nullptr ? nullptr : copy->FindFill(lowest);
     if (fill == nullptr) continue;
     const Duration remaining_time = ComputeArrivalTime(*fill) - ledger_.now();

@@ -11,20 +11,28 @@ namespace wavelength {
 inline constexpr double kMinFillSpeed = 2.5;
 
 // The planned position of the cache fill at `time`.
-SchedulePoint ComputeFillPosition(const Reservation& fill, LedgerTime time);
-// When the relay has the fill's rendition up to `offset`, if the fill falls no further behind.
+SchedulePoint ComputeFillPosition(const PlannedStream& fill, LedgerTime time);
+// When the relay has the fill's rendition up to `offset` of that rendition, if the fill falls no
+// further behind.
 LedgerTime ComputeArrivalTime(const PlannedStream& fill, Bytes offset = Bytes(INT64_MAX));
+// When a window reaches its steady point, on the same condition.
+LedgerTime ComputeSteadyTime(const PlannedStream& window);
+// Whether the clock origin of `reservation`, which would replace that of `stream`, is in `cohort`.
+// A stream that reads the cohort's windows already may be slightly outside.
+bool IsInCohort(const PlannedStream& stream, const Reservation& reservation, Cohort cohort,
+                LedgerTime now);
 // By its relay's last report, or by its plan before the first report.
 bool IsFillComplete(const PlannedStream& fill, LedgerTime now);
 // Continues the fill at `rate`, from the bytes that its relay has.
 Reservation DraftFillAtRate(const PlannedStream& fill, Rate rate, LedgerTime now);
 
-// The fills of one title on one relay.
+// The fills of one title on one relay for one cohort.
 struct CachedCopy {
   const PlannedStream* FindFill(uint32_t rendition) const;
 
   std::vector<const PlannedStream*> fills;
-  int64_t user_count = 0;  // Streams that read from it, or would after a failover.
+  int64_t user_count = 0;    // Streams that read from it, or would after a failover.
+  int64_t reader_count = 0;  // The former.
   LedgerTime last_use_time{};
 };
 
@@ -39,29 +47,55 @@ class CacheIndex {
 
   bool HasCopies(uint64_t title_version) const { return copies_by_title_.contains(title_version); }
   std::vector<const PlannedStream*> ListFills() const;
-  const CachedCopy* FindCopy(uint64_t title_version, NodeIndex relay) const;
+  const CachedCopy* FindCopy(uint64_t title_version, NodeIndex relay, Cohort cohort = {}) const;
+  const CachedCopy& GetCopy(const PlannedStream& fill) const {
+    return *FindCopy(fill.title_version(), fill.reservation.path.relay, fill.reservation.cohort);
+  }
+  bool HasCopyOn(uint64_t title_version, NodeIndex relay) const;  // For any cohort.
   bool HasCompleteCopy(uint64_t title_version, NodeIndex relay) const;
   // The sum of user_count over the title's copies.
   int64_t CountUsers(uint64_t title_version) const;
   // In ascending order.
-  NodeList ListRelaysWithCopy(uint64_t title_version, const Region& region) const;
+  NodeList ListRelaysWithCopy(uint64_t title_version, const Region& region,
+                              Cohort cohort = {}) const;
+  // The same for every cohort that `reservation` is in.
+  NodeList ListRelaysWithCopy(const PlannedStream& stream, const Reservation& reservation) const;
   Bytes GetCachedSize(NodeIndex relay) const;
 
-  // The ID of the fill of reservation.rendition() on `relay`, if the relay's fills supply every
-  // unsent byte in time; otherwise 0. The relay must also cache the lowest rendition, which a
-  // capacity drop or a seek on a full link may need, and the copy must not be displaced.
-  StreamId FindUsableFill(const PlannedStream& stream, const Reservation& reservation,
-                          NodeIndex relay) const;
+  // The fill of reservation.rendition() on `relay`, if one copy there supplies every unsent byte in
+  // time; otherwise null. The copy must also have the lowest rendition, which a capacity drop or a
+  // seek on a full link may need, and must not be displaced. The stream's own cohort comes first.
+  const PlannedStream* FindUsableFill(const PlannedStream& stream, const Reservation& reservation,
+                                      NodeIndex relay) const;
+  // The same for the copy of reservation.cohort alone, which a backup relay needs.
+  const PlannedStream* FindCohortFill(const PlannedStream& stream, const Reservation& reservation,
+                                      NodeIndex relay) const {
+    return FindUsableFill(stream, reservation, relay, reservation.cohort);
+  }
+
+  // Whether the fill that the reservation of a cached stream names is usable.
+  bool IsSupplied(const PlannedStream& stream) const {
+    const PlannedStream* fill =
+        FindCohortFill(stream, stream.reservation, stream.reservation.path.relay);
+    return fill != nullptr && fill->id == stream.reservation.cache_fill_id;
+  }
 
   // How long until the relay and the backup relay of a cached stream can start its lowest rendition
-  // at `keyframe_index` without its overtaking their fills later. 0 if they can now.
+  // at `keyframe_index` without its overtaking their fills later. 0 if they can now. For a position
+  // outside the stream's window, it is the time in which a new window usually catches up.
   Duration ComputeFillDelay(const PlannedStream& stream, uint32_t keyframe_index) const;
 
  private:
+  using CopiesByRelay = boost::container::flat_map<NodeIndex, CachedCopy>;
+  using CopiesByCohort = std::map<Cohort, CopiesByRelay>;
+
+  const CopiesByCohort& GetCopies(uint64_t title_version) const;
   void UpdateCopy(const PlannedStream& stream, NodeIndex relay, auto update);
+  const PlannedStream* FindUsableFill(const PlannedStream& stream, const Reservation& reservation,
+                                      NodeIndex relay, Cohort cohort) const;
 
   const Ledger& ledger_;
-  std::map<uint64_t, boost::container::flat_map<NodeIndex, CachedCopy>> copies_by_title_;
+  std::map<uint64_t, CopiesByCohort> copies_by_title_;
   boost::container::flat_map<NodeIndex, Bytes> cached_sizes_;
 };
 

@@ -38,6 +38,13 @@ bool IsLowestRendition(const PlannedStream* fill) {
   return fill->reservation.rendition() + 1 == fill->ladder.size();
 }
 
+// The highest rate of the rest of the fill's schedule.
+Rate ComputeNeededRate(const PlannedStream& fill, LedgerTime now) {
+  if (IsFillComplete(fill, now)) return {};
+  const bool is_steady = fill.window_schedule && now >= ComputeSteadyTime(fill);
+  return is_steady ? fill.GetMeanRate().ScaleBy(kSteadyWindowSpeed) : fill.reservation.fill_rate;
+}
+
 }  // namespace
 
 void CachePolicy::SetTitlePinned(std::shared_ptr<const PlacedTitle> title, bool is_pinned) {
@@ -54,6 +61,7 @@ void CachePolicy::ClearTitleDemand(std::string_view title_id) {
 }
 
 void CachePolicy::CountRequest(const PlannedStream& stream, uint64_t retrying_viewer_key) {
+  if (ledger_.config().cache_windows) return;
   if (retrying_viewer_key != 0) {
     const uint64_t hash = DeriveSeed(retrying_viewer_key, stream.title_version());
     if (std::exchange(unadmitted_requests_[hash % unadmitted_requests_.size()], hash) == hash)
@@ -62,13 +70,13 @@ void CachePolicy::CountRequest(const PlannedStream& stream, uint64_t retrying_vi
   const DemandKey key{stream.title_version(), stream.region->index};
   const int64_t count = ++request_counts_[key];
   if (count < kMinPopularRequestCount || ledger_.config().max_cache_fraction <= 0) return;
-  const PopularTitle popular{stream.title, stream.region, ledger_.now()};
+  const PopularTitle popular{{stream.title, stream.region}, ledger_.now()};
   if (IsPopular(popular, count) && popular_titles_.insert_or_assign(key, popular).second) {
     AddCopies(popular, ComputeCopyCount(popular, count));
   }
 }
 
-Rate CachePolicy::SumOriginLimits(const PopularTitle& popular) {
+Rate CachePolicy::SumOriginLimits(const CopyTarget& popular) {
   if (popular.region->relays.empty()) return {};
   const NodeList origins = ledger_.topology().FindOrigins(*popular.title);
   Rate sum;
@@ -109,6 +117,7 @@ void CachePolicy::MaintainFills(std::vector<StreamChange>& changes) {
   if (now >= next_decay_time_) {
     next_decay_time_ = now + kRequestCountHalfLife;
     DecayRequestCounts();
+    window_sizes_.clear();
   }
   std::erase_if(popular_titles_, [&](const auto& entry) {
     return now - entry.second.last_request_time > kIdleCopyLifetime;
@@ -118,6 +127,10 @@ void CachePolicy::MaintainFills(std::vector<StreamChange>& changes) {
   RetireFills(changes);
   AccelerateSlowFills(changes);
   SupplyDemands(changes);
+  ReportStartedFills(changes);
+}
+
+void CachePolicy::ReportStartedFills(std::vector<StreamChange>& changes) {
   std::ranges::copy(std::exchange(started_fills_, {}), std::back_inserter(changes));
 }
 
@@ -125,7 +138,7 @@ std::vector<CachePolicy::TitleDemand> CachePolicy::ListDemands() {
   std::map<DemandKey, TitleDemand> demands;
   for (const auto& [version, title] : pinned_titles_) {
     for (const auto& [name, region] : ledger_.topology().regions()) {
-      demands[{version, region.index}] = {{title, &region}, region.relays.size()};
+      demands[{version, region.index}] = {{{title, &region}}, region.relays.size()};
     }
   }
   for (const auto& [key, popular] : popular_titles_) {
@@ -133,10 +146,10 @@ std::vector<CachePolicy::TitleDemand> CachePolicy::ListDemands() {
     demands.insert({key, {popular, ComputeCopyCount(popular, request_counts_[key])}});
   }
   for (const PlannedStream* fill : streams_.cache().ListFills()) {
-    const CachedCopy& copy =
-        *streams_.cache().FindCopy(fill->title_version(), fill->reservation.path.relay);
+    if (fill->window_schedule) continue;
+    const CachedCopy& copy = streams_.cache().GetCopy(*fill);
     TitleDemand& demand = demands[{fill->title_version(), fill->region->index}];
-    if (!demand.popular.title) demand.popular = {fill->title, fill->region};
+    if (!demand.popular.title) demand.popular = {{fill->title, fill->region}};
     if (fill == copy.fills.front()) demand.user_count += copy.user_count;
     // The viewers of a title that is no longer requested still need a backup.
     if (demand.user_count > 0) demand.copy_count = std::max<size_t>(demand.copy_count, 2);
@@ -174,16 +187,16 @@ void CachePolicy::SupplyDemands(std::vector<StreamChange>& changes) {
   }
 }
 
-void CachePolicy::AwaitFillLinks(const PopularTitle& popular,
-                                 const std::set<ResourceId>& full_links, Rate rate) {
-  const uint64_t key = DeriveSeed(popular.title->title->version(), popular.region->index);
+void CachePolicy::AwaitFillLinks(const CopyTarget& target, const std::set<ResourceId>& full_links,
+                                 Rate rate) {
+  const uint64_t key = DeriveSeed(DeriveSeed(target.title->title->version(), target.region->index),
+                                  target.cohort.start_time.count());
   const auto await_link = [&](ResourceId link) {
     ledger_.AddWaiter(link, key, WaiterKind::kCacheFill, rate, rate);
   };
   std::ranges::for_each(full_links, await_link);
   if (std::ranges::all_of(full_links, &ResourceId::is_shared_link)) return;
-  for (const NodeIndex origin : ledger_.topology().FindOrigins(*popular.title))
-    await_link({origin});
+  for (const NodeIndex origin : ledger_.topology().FindOrigins(*target.title)) await_link({origin});
 }
 
 size_t CachePolicy::ComputeCopyCount(const PopularTitle& popular, int64_t request_count) {
@@ -237,66 +250,97 @@ Rate CachePolicy::ComputeViewerLoad(ResourceId link) {
   const LedgerResource& resource = ledger_.GetResource(link);
   Rate load = ComputePeakLoad(ledger_, link);
   for (const PlannedStream* fill : streams_.cache().ListFills()) {
-    if (streams_.GetEntry(fill->id).UsesLink(resource)) load -= fill->reservation.fill_rate;
+    if (streams_.GetEntry(fill->id).UsesLink(resource)) load -= fill->reservation.fetch_floor;
   }
   return load;
 }
 
-PlacementFailure CachePolicy::CompleteCopy(const PopularTitle& popular, NodeIndex relay) {
-  const Title& title = *popular.title->title;
-  std::vector<uint32_t> renditions = ListCachedRenditions(*popular.title);
-  if (const CachedCopy* copy = streams_.cache().FindCopy(title.version(), relay)) {
-    std::erase_if(renditions, [&](uint32_t index) { return copy->FindFill(index) != nullptr; });
-  }
+PlacementFailure CachePolicy::CompleteCopy(const CopyTarget& target, NodeIndex relay) {
+  const Title& title = *target.title->title;
+  const CachedCopy* copy = streams_.cache().FindCopy(title.version(), relay, target.cohort);
   Bytes cached_size = streams_.cache().GetCachedSize(relay);
-  for (const uint32_t rendition : renditions) cached_size += title.renditions()[rendition].size();
-  const bool is_pinned = pinned_titles_.contains(title.version());
-  if (!is_pinned && !renditions.empty()) {
+  std::vector<Reservation> drafts;
+  for (const uint32_t rendition : ListCachedRenditions(*target.title)) {
+    if (copy != nullptr && copy->FindFill(rendition) != nullptr) continue;
+    cached_size += drafts.emplace_back(DraftFill(target, rendition)).relay_buffer_size;
+  }
+  const bool is_pinned = IsPinned(title.version());
+  if (!is_pinned && !drafts.empty()) {
     cached_size += ComputeMissingPinnedSize(ledger_, streams_.cache(), pinned_titles_, relay);
   }
   if (cached_size > GetCacheSize(ledger_, relay)) return Shortage();
-  for (const uint32_t rendition : renditions) {
-    auto failure = StartFill(popular, relay, rendition, ChooseFillRate(popular, relay, rendition));
+  for (const Reservation& draft : drafts) {
+    const Rate mean_rate = title.renditions()[draft.rendition()].mean_rate();
+    auto failure =
+        StartFill(target, relay, draft, ChooseFillRate(target, relay, draft.rendition()));
     // A fill that streams overtake is useful once it is complete, and a pin precedes its viewers.
     if (is_pinned && failure && failure->exceeds_empty_resource &&
         failure->resource->kind != ResourceKind::kBuffer) {
       const Rate rate = Rate(ledger_.GetLimit(*failure->resource)).ScaleBy(kFillLinkFraction);
-      if (rate >= title.renditions()[rendition].mean_rate().ScaleBy(kMinPinnedFillSpeed)) {
-        failure = StartFill(popular, relay, rendition, rate);
-      }
+      if (rate >= mean_rate.ScaleBy(kMinPinnedFillSpeed))
+        failure = StartFill(target, relay, draft, rate);
+    } else if (failure && ledger_.config().cache_windows && target.cohort.is_whole()) {
+      failure = StartFill(target, relay, draft, mean_rate.ScaleBy(kMinFillSpeed));
     }
     if (failure) return failure;
   }
   return std::nullopt;
 }
 
-Rate CachePolicy::ChooseFillRate(const PopularTitle& popular, NodeIndex relay, uint32_t rendition) {
-  const PlacedTitle& title = *popular.title;
+Rate CachePolicy::ChooseFillRate(const CopyTarget& target, NodeIndex relay, uint32_t rendition) {
+  const PlacedTitle& title = *target.title;
+  const Rate mean_rate = title.title->renditions()[rendition].mean_rate();
+  if (!target.cohort.is_whole()) return mean_rate.ScaleBy(kMinFillSpeed);
   const Rate origin_rate =
-      SumOriginLimits(popular).ScaleBy(kFillLinkFraction) / ledger_.topology().relay_count();
+      SumOriginLimits(target).ScaleBy(kFillLinkFraction) / ledger_.topology().relay_count();
   const Rate ingress_rate =
       Rate(ledger_.GetLimit({relay, ResourceKind::kIngress})).ScaleBy(kFillLinkFraction);
-  const double speed = std::clamp(std::min(origin_rate, ingress_rate) / GetTopRate(title),
-                                  kMinFillSpeed, kMaxFillSpeed);
-  return title.title->renditions()[rendition].mean_rate().ScaleBy(speed);
+  return mean_rate.ScaleBy(std::clamp(std::min(origin_rate, ingress_rate) / GetTopRate(title),
+                                      kMinFillSpeed, kMaxFillSpeed));
 }
 
-PlacementFailure CachePolicy::StartFill(const PopularTitle& popular, NodeIndex relay,
-                                        uint32_t rendition, Rate rate) {
+Bytes CachePolicy::GetFillSize(const PlacedTitle& title, uint32_t rendition, Duration span) {
+  const RenditionLadder ladder = title.title->renditions();
+  if (span == 0s) return ladder[rendition].size();
+  Bytes& size = window_sizes_[{title.title->version(), rendition, span}];
+  if (size == 0_B)
+    size = WindowBounds(ladder, rendition, span, ledger_.config().byte_scale).buffer_size();
+  return size;
+}
+
+Bytes CachePolicy::GetCopySize(const PlacedTitle& title, Duration span) {
+  Bytes size;
+  for (const uint32_t rendition : ListCachedRenditions(title))
+    size += GetFillSize(title, rendition, span);
+  return size;
+}
+
+Reservation CachePolicy::DraftFill(const CopyTarget& target, uint32_t rendition) {
+  const RenditionLadder ladder = target.title->title->renditions();
+  const auto [span, start_time] = target.cohort;
+  const StreamSplice start{0_B, rendition,
+                           target.cohort.is_whole() ? 0
+                                                    : FindTailKeyframe(ladder[rendition], span,
+                                                                       ledger_.now() - start_time)};
+  return {.state = pb::STREAM_ADMITTED,
+          .splices = {start},
+          .clock_origin = ledger_.now(),
+          .relay_buffer_size = std::min(GetFillSize(*target.title, rendition, span),
+                                        ComputeEndOffset(ladder, start)),
+          .cohort = target.cohort};
+}
+
+PlacementFailure CachePolicy::StartFill(const CopyTarget& target, NodeIndex relay,
+                                        Reservation draft, Rate rate) {
   StreamId id = 0;
   while (id == 0 || streams_.Find(id) != nullptr) {
     id = MakeStreamId(shard_, DeriveSeed(random_.DrawBits(), ledger_.now().count()));
   }
-  const RenditionLadder ladder = popular.title->title->renditions();
-  const PlannedStream& fill = streams_.Insert({id, popular.title, ladder, popular.region});
-  const Reservation draft{.state = pb::STREAM_ADMITTED,
-                          .splices = {{0_B, rendition, 0}},
-                          .clock_origin = ledger_.now(),
-                          .fetch_floor = rate,
-                          .relay_buffer_size = ladder[rendition].size(),
-                          .fill_rate = rate};
-  const auto failure =
-      placer_.PlaceStream(fill, draft, {Priority::kUpgrade, FetchChoice::kUnchanged, relay});
+  const PlannedStream& fill =
+      streams_.Insert({id, target.title, target.title->title->renditions(), target.region});
+  draft.fetch_floor = draft.fill_rate = rate;
+  const auto failure = placer_.PlaceStream(fill, std::move(draft),
+                                           {Priority::kUpgrade, FetchChoice::kUnchanged, relay});
   if (failure) {
     streams_.Erase(id);
   } else {
@@ -308,6 +352,12 @@ PlacementFailure CachePolicy::StartFill(const PopularTitle& popular, NodeIndex r
 bool CachePolicy::ShouldEvict(const PlannedStream& fill, const CachedCopy& copy) const {
   const NodeAvailability availability =
       ledger_.topology().GetAvailability(fill.reservation.path.relay);
+  // Only paused streams outlast their cohort, and the window no longer has their bytes.
+  const Cohort cohort = fill.reservation.cohort;
+  if (!cohort.is_whole() &&
+      ledger_.now() > cohort.end_time() + kMaxCohortOverrun + fill.ladder[0].duration()) {
+    return true;
+  }
   // A relay that is down may only be cut off from this leader, and still serve the copy's users.
   if (copy.user_count > 0) return false;
   return availability == NodeAvailability::kDown || availability == NodeAvailability::kDraining ||
@@ -321,13 +371,14 @@ void CachePolicy::RetireFills(std::vector<StreamChange>& changes) {
   for (const PlannedStream* fill : streams_.cache().ListFills()) {
     const StreamTableEntry& entry = streams_.GetEntry(fill->id);
     if (entry.is_pending) continue;
-    if (ShouldEvict(*fill, *streams_.cache().FindCopy(entry.title_version, entry.path.relay))) {
+    if (ShouldEvict(*fill, streams_.cache().GetCopy(*fill))) {
       changes.push_back(streams_.EndStream(*fill, pb::CAUSE_CACHE_EVICTION));
-    } else if (entry.uses_origin && ledger_.topology().AcceptsPlans(entry.path.relay) &&
-               IsFillComplete(*fill, ledger_.now())) {
-      Reservation completed = fill->reservation;
-      completed.fetch_floor = Rate();
-      streams_.ReplaceReservation(*fill, std::move(completed));
+    } else if (const Rate rate = ComputeNeededRate(*fill, ledger_.now());
+               rate < fill->reservation.fetch_floor &&
+               ledger_.topology().AcceptsPlans(entry.path.relay)) {
+      Reservation slowed = fill->reservation;
+      slowed.fetch_floor = rate;
+      streams_.ReplaceReservation(*fill, std::move(slowed));
       changes.push_back(fill->MakePathChange(pb::CAUSE_CACHE_FILL));
     }
   }
@@ -343,10 +394,8 @@ PlacementFailure CachePolicy::AccelerateFill(const PlannedStream& fill) {
   // A stopped fill competes with resumes, which may take the spare and unmeasured capacity.
   const Priority restart_priority =
       IsLowestRendition(&fill) ? Priority::kUrgent : Priority::kChange;
-  return placer_.PlaceStream(
-      fill, DraftFillAtRate(fill, fill.GetMeanRate().ScaleBy(kMinFillSpeed), ledger_.now()),
-      {IsFillStopped(fill) ? restart_priority : Priority::kUpgrade, FetchChoice::kUnchanged,
-       fill.reservation.path.relay});
+  return placer_.ChangeFillRate(fill, fill.GetMeanRate().ScaleBy(kMinFillSpeed),
+                                IsFillStopped(fill) ? restart_priority : Priority::kUpgrade);
 }
 
 void CachePolicy::AccelerateSlowFills(std::vector<StreamChange>& changes) {

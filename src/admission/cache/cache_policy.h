@@ -9,6 +9,13 @@
 
 namespace wavelength {
 
+// What the copies of one cohort in one region have in common.
+struct CopyTarget {
+  std::shared_ptr<const PlacedTitle> title;
+  const Region* region = nullptr;
+  Cohort cohort;
+};
+
 // Decides which relays cache which titles: pinned titles on all, and popular titles on enough for
 // their demand. It caches the top and the lowest rendition, and never evicts a copy that is in use.
 class CachePolicy {
@@ -29,12 +36,20 @@ class CachePolicy {
   // A link that has regained the capacity for a stopped fill since the last MaintainFills, if any.
   std::optional<ResourceId> FindLinkWithRestartableFill();
 
+  bool IsPinned(uint64_t title_version) const { return pinned_titles_.contains(title_version); }
+  // Starts the fills that the relay's copy lacks, as pending changes.
+  PlacementFailure CompleteCopy(const CopyTarget& target, NodeIndex relay);
+  // The buffer that the fills of one copy reserve together, for a cohort of `span`.
+  Bytes GetCopySize(const PlacedTitle& title, Duration span);
+  void ReportStartedFills(std::vector<StreamChange>& changes);
+  // Claims `rate` for the target's fills on each of `full_links`, and on all of its origins if one
+  // of those is full: a fill needs a backup origin too.
+  void AwaitFillLinks(const CopyTarget& target, const std::set<ResourceId>& full_links, Rate rate);
+
  private:
   using DemandKey = std::pair<uint64_t, uint32_t>;  // A title version and a region index.
 
-  struct PopularTitle {
-    std::shared_ptr<const PlacedTitle> title;
-    const Region* region = nullptr;
+  struct PopularTitle : CopyTarget {
     LedgerTime last_request_time{};
   };
 
@@ -49,12 +64,8 @@ class CachePolicy {
   // Adds and accelerates fills. While a title with more viewers than its origins could carry lacks
   // capacity for that, those origins take no other title's fills.
   void SupplyDemands(std::vector<StreamChange>& changes);
-  // Claims `rate` for the title's fills on each of `full_links`, and on all of its origins if one
-  // of those is full: a fill needs a backup origin too.
-  void AwaitFillLinks(const PopularTitle& popular, const std::set<ResourceId>& full_links,
-                      Rate rate);
   // The rate at which the title's origins can supply all relays, through the region's shared links.
-  Rate SumOriginLimits(const PopularTitle& popular);
+  Rate SumOriginLimits(const CopyTarget& popular);
   bool IsPopular(const PopularTitle& popular, int64_t request_count);
   void DecayRequestCounts();
   size_t ComputeCopyCount(const PopularTitle& popular, int64_t request_count);
@@ -62,10 +73,11 @@ class CachePolicy {
   std::set<ResourceId> AddCopies(const PopularTitle& popular, size_t copy_count);
   // The part of the link's peak load that is not a fill's.
   Rate ComputeViewerLoad(ResourceId link);
-  // Starts the fills that the relay's copy lacks.
-  PlacementFailure CompleteCopy(const PopularTitle& popular, NodeIndex relay);
-  Rate ChooseFillRate(const PopularTitle& popular, NodeIndex relay, uint32_t rendition);
-  PlacementFailure StartFill(const PopularTitle& popular, NodeIndex relay, uint32_t rendition,
+  Rate ChooseFillRate(const CopyTarget& target, NodeIndex relay, uint32_t rendition);
+  // Without a path or a rate.
+  Reservation DraftFill(const CopyTarget& target, uint32_t rendition);
+  Bytes GetFillSize(const PlacedTitle& title, uint32_t rendition, Duration span);
+  PlacementFailure StartFill(const CopyTarget& target, NodeIndex relay, Reservation draft,
                              Rate rate);
   void RetireFills(std::vector<StreamChange>& changes);
   // Restores kMinFillSpeed where the links have capacity for it again.
@@ -87,6 +99,8 @@ class CachePolicy {
   std::vector<uint64_t> unadmitted_requests_ = std::vector<uint64_t>(4096);
   std::map<DemandKey, PopularTitle> popular_titles_;
   PinnedTitles pinned_titles_;
+  // Results of WindowBounds, by title version, rendition and span. Cleared with each decay.
+  std::map<std::tuple<uint64_t, uint32_t, Duration>, Bytes> window_sizes_;
   std::vector<StreamChange> started_fills_;  // Until MaintainFills reports them.
   // By link, the first stopped fill that lacked its capacity in the last MaintainFills.
   std::map<ResourceId, StreamId> blocked_fills_;

@@ -40,7 +40,7 @@ void MarkDisplacedCopies(Ledger& ledger, StreamTable& streams, const PinnedTitle
     streams.GetEntry(fill->id).stream->is_displaced = false;
     if (titles.empty() || titles.contains(fill->title_version())) continue;
     const NodeIndex relay = fill->reservation.path.relay;
-    const CachedCopy* copy = cache.FindCopy(fill->title_version(), relay);
+    const CachedCopy* copy = &cache.GetCopy(*fill);
     if (fill == copy->fills.front()) unpinned_copies[relay].push_back(copy);
   }
   for (auto& [relay, copies] : unpinned_copies) {

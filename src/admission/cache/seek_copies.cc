@@ -29,21 +29,28 @@ bool IsOriginShortage(const PlacementFailure& failure, NodeIndex relay) {
 
 bool ShouldMoveToCachingRelay(Ledger& ledger, const CacheIndex& cache,
                               const StreamTableEntry& entry) {
-  if (!entry.is_playing || !entry.uses_origin) return false;
-  const auto is_short = [](LedgerResource* link) {
-    return link->budget.seek_reserve > 0 && link->FindHeadroom() <= 2 * link->budget.seek_reserve;
+  if (!entry.is_playing || !entry.uses_origin || ledger.now() < entry.next_absorption_time)
+    return false;
+  const bool has_windows = ledger.config().cache_windows;
+  const auto is_short = [&](LedgerResource* link) {
+    const ResourceBudget& budget = link->budget;
+    if (has_windows && (link->FindUnclaimedHeadroom(WaiterKind::kPlay) < budget.limit / 8 ||
+                        link->GetBounds().floor > budget.floor_limit - budget.floor_limit / 4)) {
+      return true;
+    }
+    return budget.seek_reserve > 0 && link->FindHeadroom() <= 2 * budget.seek_reserve;
   };
-  if (!ledger.has_seek_reserves() ||
+  if (!(has_windows ? cache.HasCopies(entry.title_version) : ledger.has_seek_reserves()) ||
       std::ranges::none_of(ledger.ListFetchLinks(entry.path.origin, entry.path.relay), is_short)) {
     return false;
   }
   const PlannedStream& stream = *entry.stream;
   const auto can_supply = [&](NodeIndex relay) {
-    return cache.FindUsableFill(stream, stream.reservation, relay) != 0;
+    return cache.FindUsableFill(stream, stream.reservation, relay) != nullptr;
   };
   return !stream.is_stock_player && !can_supply(entry.path.relay) &&
-         std::ranges::count_if(cache.ListRelaysWithCopy(entry.title_version, *stream.region),
-                               can_supply) >= 2;
+         std::ranges::count_if(cache.ListRelaysWithCopy(stream, stream.reservation), can_supply) >=
+             2;
 }
 
 SeekCopies::SeekCopies(Ledger& ledger, StreamTable& streams, const PlacedTitle& title,
@@ -85,7 +92,7 @@ std::set<ResourceId> SeekCopies::AccelerateFills(StreamPlacer& placer, Rate orig
   const LedgerTime now = ledger_.now();
   const Bytes size = title_.title->renditions().back().size();
   const auto is_running = [&](const PlannedStream* fill) {
-    return ComputeFillPosition(fill->reservation, now + kStartTolerance).offset < size;
+    return ComputeFillPosition(*fill, now + kStartTolerance).offset < size;
   };
   std::set<ResourceId> full_links;
   for (const PlannedStream* fill :
@@ -95,7 +102,7 @@ std::set<ResourceId> SeekCopies::AccelerateFills(StreamPlacer& placer, Rate orig
     const Rate link_rate = std::min(origin_rate / kMinSeekCopyCount, ingress);
     const Rate former_rate = fill->reservation.fill_rate;
     Reservation draft = fill->reservation;
-    draft.stopped_position = ComputeFillPosition(draft, now);
+    draft.stopped_position = ComputeFillPosition(*fill, now);
     for (Rate rate = std::min(link_rate.ScaleBy(kFastLinkFraction), size / kMinFillDuration);
          !entry.is_pending && rate / former_rate > kMinSpeedup; rate = (rate + former_rate) / 2) {
       draft.fill_rate = draft.fetch_floor = rate;

@@ -46,9 +46,6 @@ struct ResourceBudget {
   OtherShards GetOtherShards(LedgerTime now) const {
     return now < other_shards.expiry ? other_shards : OtherShards();
   }
-  bool IsClosedFor(ClosureReason reason, LedgerTime now) const {
-    return now < closure_end_times[static_cast<size_t>(reason)];
-  }
   void EndClosure(ClosureReason reason) { closure_end_times[static_cast<size_t>(reason)] = {}; }
   // The load up to which a change may raise the resource when it enters the log.
   LoadUnits GetAvailableRate() const { return std::max(measured - withheld, 0); }

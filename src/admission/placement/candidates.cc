@@ -147,13 +147,12 @@ double NodeRanker::FindMinBackupShare(NodeIndex primary, const NodeList& origins
 // premiere reach each demanding scene together.
 NodeList NodeRanker::AppendCachingRelays(const Reservation& draft, NodeList ranked) {
   TopNodes best(kMaxRankedRelayCount);
-  for (const NodeIndex relay :
-       cache_.ListRelaysWithCopy(stream_.title_version(), *stream_.region)) {
+  for (const NodeIndex relay : cache_.ListRelaysWithCopy(stream_, draft)) {
     if (!IsEligible(relay)) continue;
     LedgerResource& egress = ledger_.GetResource({relay, ResourceKind::kEgress});
     const double score = -egress.FindOvercommitment() - SumClaimedLoad(egress);
     if (best.AcceptsScore(score) && !FindClosure(egress.budget, rules_, ledger_.now()) &&
-        cache_.FindUsableFill(stream_, draft, relay) != 0)
+        cache_.FindUsableFill(stream_, draft, relay) != nullptr)
       best.Add(relay, score);
   }
   return best.AppendTo(std::move(ranked));
@@ -174,7 +173,7 @@ bool NodeRanker::AcceptsPreferredRelay(const Reservation& draft, const NodeList&
     return false;
   }
   const auto has_copy = [&](NodeIndex node) {
-    return cache_.FindUsableFill(stream_, draft, node) != 0;
+    return cache_.FindUsableFill(stream_, draft, node) != nullptr;
   };
   const auto is_ample = [&](LedgerResource* link) {
     return ScoreResource(*link) >= kMinPreferredFreeFraction;
@@ -312,7 +311,7 @@ NodeList NodeRanker::RankOrigins() {
 NodeList NodeRanker::RankBackupRelays(const Reservation& draft, bool lists_all) {
   const NodeIndex primary = draft.path.relay;
   const auto can_supply = [&](NodeIndex relay) {
-    return !draft.is_cached() || cache_.FindUsableFill(stream_, draft, relay) != 0;
+    return !draft.is_cached() || cache_.FindCohortFill(stream_, draft, relay) != nullptr;
   };
   NodeList ranked;
   if (const Reservation& former = stream_.reservation;
@@ -325,7 +324,8 @@ NodeList NodeRanker::RankBackupRelays(const Reservation& draft, bool lists_all) 
 
   NodeList caching_relays;
   if (draft.is_cached()) {
-    caching_relays = cache_.ListRelaysWithCopy(stream_.title_version(), *stream_.region);
+    caching_relays =
+        cache_.ListRelaysWithCopy(stream_.title_version(), *stream_.region, draft.cohort);
   }
   const NodeList& relays = draft.is_cached() ? caching_relays : stream_.region->relays;
   const std::span<const float> shares = ledger_.GetBackupShares(primary);

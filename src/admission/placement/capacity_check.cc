@@ -147,7 +147,8 @@ bool CapacityCheck::MustLeaveViewerFloor(const LedgerResource& resource) const {
   if (!draft_.is_cache_fill() || !resource.is_link()) return false;
   int32_t other_fill_count = resource.cache_fill_count;
   // The fills of one copy count as one at their least speed, because its viewers need them all.
-  const CachedCopy* copy = streams_.cache().FindCopy(stream_.title_version(), draft_.path.relay);
+  const CachedCopy* copy =
+      streams_.cache().FindCopy(stream_.title_version(), draft_.path.relay, draft_.cohort);
   const Rate min_rate = stream_.ladder[draft_.rendition()].mean_rate().ScaleBy(kMinFillSpeed);
   if (copy != nullptr && draft_.fill_rate <= min_rate) {
     for (const PlannedStream* fill : copy->fills) {

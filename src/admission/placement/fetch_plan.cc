@@ -69,6 +69,7 @@ const StoredSchedule& ChooseCurvePoint(const PlannedStream& stream, const Reserv
 // Sets the fetch floor, and the buffer sizes of a relay that fetches nothing ahead.
 void SetSource(Reservation& draft, StreamId cache_fill_id) {
   draft.cache_fill_id = cache_fill_id;
+  draft.cohort = {};
   draft.fetch_floor = draft.is_cached() ? Rate() : draft.send_floor;
   Bytes size = ComputeFloorBufferSize(draft.send_floor);
   if (const auto& send = draft.send) {
@@ -170,8 +171,9 @@ void PlanUnbufferedFetch(Reservation& draft) {
   draft.fetch = draft.send;
 }
 
-void PlanCachedFetch(Reservation& draft, StreamId cache_fill_id) {
-  SetSource(draft, cache_fill_id);
+void PlanCachedFetch(Reservation& draft, const PlannedStream& fill) {
+  SetSource(draft, fill.id);
+  draft.cohort = fill.reservation.cohort;
   draft.fetch.reset();
 }
 

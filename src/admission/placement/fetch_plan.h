@@ -25,6 +25,6 @@ const StoredSchedule* ChooseRelievingCurvePoint(Ledger& ledger, const PlannedStr
 void PlanSmoothedFetch(Reservation& draft, const StoredSchedule& curve_point, Bytes fetched_offset,
                        Duration lead = kDefaultOriginLead);
 void PlanUnbufferedFetch(Reservation& draft);
-void PlanCachedFetch(Reservation& draft, StreamId cache_fill_id);
+void PlanCachedFetch(Reservation& draft, const PlannedStream& fill);
 
 }  // namespace wavelength

@@ -73,7 +73,7 @@ class PathSearch {
       return false;
     }
     if (are_origins_full_ && rules_.priority == Priority::kAdmission &&
-        streams_.cache().FindCopy(stream_.title_version(), relay) == nullptr) {
+        !streams_.cache().HasCopyOn(stream_.title_version(), relay)) {
       return false;
     }
     draft_.path = {.relay = relay, .origin = origins_.front()};
@@ -84,9 +84,12 @@ class PathSearch {
                                    draft_.fill_rate != former_.fill_rate);
     }
 
-    if (const StreamId fill_id = streams_.cache().FindUsableFill(stream_, draft_, relay);
-        fill_id != 0 && rules_.fetch_choice != FetchChoice::kOriginOnly) {
-      PlanCachedFetch(draft_, fill_id);
+    if (const PlannedStream* fill = streams_.cache().FindUsableFill(stream_, draft_, relay);
+        fill != nullptr && rules_.fetch_choice != FetchChoice::kOriginOnly) {
+      PlanCachedFetch(draft_, *fill);
+      // Such a stream has no bytes of its own, and a full relay would need gigabytes for them.
+      if (ledger_.config().cache_windows)
+        draft_.relay_buffer_size = draft_.backup_buffer_size = 0_B;
       if (TryFetchPlan(fit)) return true;
     }
     return !are_origins_full_ && !lacks_origin_ && PlanOriginFetch() && TryFetchPlan(fit);
@@ -283,6 +286,12 @@ PlacementFailure StreamPlacer::ChangePath(const PlannedStream& stream, Placement
   rules.fetch_choice = FetchChoice::kUnchanged;
   rules.required_relay = stream.reservation.path.relay;
   return PlaceStream(stream, stream.reservation, rules);
+}
+
+PlacementFailure StreamPlacer::ChangeFillRate(const PlannedStream& fill, Rate rate,
+                                              Priority priority) {
+  return PlaceStream(fill, DraftFillAtRate(fill, rate, ledger_.now()),
+                     {priority, FetchChoice::kUnchanged, fill.reservation.path.relay});
 }
 
 PlacementFailure StreamPlacer::PlanRendition(const PlannedStream& stream,

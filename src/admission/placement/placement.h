@@ -61,6 +61,7 @@ struct Shortage {
   std::optional<ClosureReason> closure;
   // The load would not fit `resource` without any other stream, so nobody must make room for it.
   bool exceeds_empty_resource = false;
+  bool awaits_window = false;  // A copy that has just started will supply the stream.
 };
 
 // No schedule keeps the client's buffer from an underflow or an overflow.
@@ -83,6 +84,8 @@ class StreamPlacer {
                                const PlacementRules& rules);
   // Keeps the stream's relay and schedules, and changes its origin or its backups.
   PlacementFailure ChangePath(const PlannedStream& stream, PlacementRules rules);
+  // Continues a cache fill at `rate`, on its relay.
+  PlacementFailure ChangeFillRate(const PlannedStream& fill, Rate rate, Priority priority);
   // Continues from `position` in `rendition`. A connected stream keeps its relay.
   PlacementFailure PlanRendition(const PlannedStream& stream, const PlaybackPosition& position,
                                  uint32_t rendition, PlacementRules rules,

@@ -258,8 +258,9 @@ PlanResult PlaybackPlanner::PlanSeek(const PlannedStream& stream, Duration time)
   Reservation paused = DraftStopped(stream, pb::STREAM_PAUSED, start);
   paused.startup_delay =
       streams_.cache().ComputeFillDelay(stream, start.splices.front().keyframe_index);
-  if (const StreamId fill_id = streams_.cache().FindUsableFill(stream, paused, paused.path.relay)) {
-    paused.cache_fill_id = fill_id;
+  if (const PlannedStream* fill =
+          streams_.cache().FindCohortFill(stream, paused, paused.path.relay)) {
+    paused.cache_fill_id = fill->id;
   } else {
     paused.splices.front().rendition = stream.reservation.rendition();
   }

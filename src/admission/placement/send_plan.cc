@@ -216,6 +216,9 @@ Reservation DraftStopped(const PlannedStream& stream, pb::StreamState state,
     draft.fetch_floor = former.fetch_floor;
     draft.relay_buffer_size = draft.backup_buffer_size = ComputeFloorBufferSize(former.send_floor);
     draft.cache_fill_id = former.cache_fill_id;
+    draft.cohort = former.cohort;
+    if (former.is_cached() && former.relay_buffer_size == 0_B)
+      draft.relay_buffer_size = draft.backup_buffer_size = 0_B;
   }
   return draft;
 }

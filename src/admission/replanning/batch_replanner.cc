@@ -43,6 +43,7 @@ bool SuppliesNextBytes(const PlannedStream* fill, const ReportedStream& reported
                        Duration max_delay, LedgerTime now) {
   if (fill == nullptr || !fill->reservation.has_path()) return false;
   const Reservation& reservation = reported.stream->reservation;
+  if (!IsInCohort(*reported.stream, reservation, reservation.cohort, now)) return false;
   const Bytes shift = GetOffsetShift(reported.stream->ladder, reservation.splices.back());
   for (Duration time = kMinGuardTime; time <= horizon; time += kMinGuardTime) {
     const Bytes offset = reservation.send->EvaluateOffset(reported.position.clock + time) - shift;
@@ -244,9 +245,7 @@ bool BatchReplanner::TryReplaceCacheFill(ReportedStream& reported) {
   const Reservation& reservation = stream.reservation;
   // Such a relay reads nothing for the stream, and rejects a change that keeps its clock.
   if (reported.progress->is_unknown_to_relay) return false;
-  if (!reservation.is_cached() || !reservation.send ||
-      streams_.cache().FindUsableFill(stream, reservation, reservation.path.relay) ==
-          reservation.cache_fill_id) {
+  if (!reservation.is_cached() || !reservation.send || streams_.cache().IsSupplied(stream)) {
     return false;
   }
   const LedgerTime now = ledger_.now();
@@ -310,13 +309,16 @@ void BatchReplanner::DrainStream(ReportedStream& reported) {
 
 void BatchReplanner::MoveToCachingRelay(ReportedStream& reported) {
   const PlannedStream& stream = *reported.stream;
-  const StreamTableEntry& entry = streams_.GetEntry(stream.id);
+  StreamTableEntry& entry = streams_.GetEntry(stream.id);
   const PlacementRules rules{Priority::kUpgrade, FetchChoice::kCacheOnly, {}, entry.path.relay};
-  if (!entry.is_pending && ShouldMoveToCachingRelay(ledger_, streams_.cache(), entry) &&
-      reported.CanChangeSchedule() && reported.CanChangeRelay() &&
-      !reported.PlanReconnection(placer_, ledger_.now(), stream.reservation.rendition(), rules)) {
-    reported.RecordChange(pb::CAUSE_CACHE_FILL);
+  if (entry.is_pending || !ShouldMoveToCachingRelay(ledger_, streams_.cache(), entry) ||
+      !reported.CanChangeSchedule() || !reported.CanChangeRelay()) {
+    return;
   }
+  if (reported.PlanReconnection(placer_, ledger_.now(), stream.reservation.rendition(), rules)) {
+    return entry.PostponeAbsorption(ledger_);
+  }
+  reported.RecordChange(pb::CAUSE_CACHE_FILL);
 }
 
 void BatchReplanner::UpgradeStream(ReportedStream& reported) {

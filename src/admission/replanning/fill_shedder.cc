@@ -25,7 +25,7 @@ constexpr auto kSlowdownSteps = std::to_array<SlowdownStep>({{false, kMinFillSpe
                                                              {true, 0, true}});
 
 int64_t CountUsers(const CacheIndex& cache, const PlannedStream& fill) {
-  return cache.FindCopy(fill.title_version(), fill.reservation.path.relay)->user_count;
+  return cache.GetCopy(fill).user_count;
 }
 
 }  // namespace
@@ -83,7 +83,7 @@ void ShedUsedFills(Ledger& ledger, StreamTable& streams, StreamPlacer& placer,
     for (const PlannedStream* fill : fills) {
       if (target.FindExcess() <= 0 || (is_last_resort && fill_load <= link.budget.limit)) break;
       const Rate rate = fill->GetMeanRate().ScaleBy(speed);
-      if (!fill->reservation.has_path() || rate >= fill->reservation.fill_rate ||
+      if (!fill->reservation.has_path() || rate >= fill->reservation.fetch_floor ||
           (fill->reservation.rendition() + 1 == fill->ladder.size()) != is_lowest_rendition) {
         continue;
       }

@@ -9,6 +9,8 @@ namespace wavelength {
 namespace {
 
 constexpr Duration kRetryInterval = 700ms;
+// The resume of such a stream searches all windows itself, so these attempts may be rare.
+constexpr Duration kPausedWindowRetryInterval = 5s;
 constexpr size_t kMaxAttemptsPerCall = 64;
 // Checking a million streams twice a second takes a fifth of the thread. A large shard does so only
 // for kFastScanTime after a node's availability has changed or a stream has needed a repair.
@@ -96,7 +98,7 @@ bool PathRepair::MayNeedRepair(const StreamTableEntry& entry) const {
   }
   if (entry.uses_origin && !(IsUsable(path.origin) && IsUsable(path.backup_origin))) return true;
   return !entry.is_cache_fill && (!IsUsable(path.backup_relay) ||
-                                  streams_.cache().FindCopy(entry.title_version, path.relay));
+                                  streams_.cache().HasCopyOn(entry.title_version, path.relay));
 }
 
 PathRepair::Repair PathRepair::CountAttempt(const PlacementFailure& failure,
@@ -113,9 +115,7 @@ PathRepair::Repair PathRepair::RepairPath(StreamTableEntry& entry) {
   const auto place = [&](const PlacementRules& rules, pb::ChangeCause cause) {
     return CountAttempt(placer_.PlaceStream(stream, stream.reservation, rules), cause);
   };
-  const auto find_fill = [&](NodeIndex node) {
-    return streams_.cache().FindUsableFill(stream, stream.reservation, node);
-  };
+  const CacheIndex& cache = streams_.cache();
   const auto is_damaged = [&](std::optional<NodeIndex> node) {
     return entry.uses_origin && node && stream.title->IsMediaDamagedOn(topology_.GetName(*node));
   };
@@ -135,7 +135,8 @@ PathRepair::Repair PathRepair::RepairPath(StreamTableEntry& entry) {
     if (!HasOtherUpNode(topology_.FindOrigins(*stream.title), origin)) return std::nullopt;
     return place(same_relay, pb::CAUSE_ORIGIN_FAILOVER);
   }
-  if (entry.is_cached && find_fill(relay) != stream.reservation.cache_fill_id) {
+  if (entry.is_cached && !cache.IsSupplied(stream)) {
+    if (!entry.is_playing && !stream.reservation.cohort.is_whole()) return LeaveWindow(entry);
     // If a playing stream does not fit, BatchReplanner changes its schedule.
     const auto failure = LeaveCacheFill(placer_, stream, entry.is_playing ? kUrgent : kForced);
     if (failure) entry.fill_shortage_time = std::min(entry.fill_shortage_time, ledger_.now());
@@ -143,7 +144,8 @@ PathRepair::Repair PathRepair::RepairPath(StreamTableEntry& entry) {
   }
   entry.fill_shortage_time = LedgerTime::max();
   const bool lacks_backup_fill =
-      entry.is_cached && !(IsUsable(backup_relay) && find_fill(*backup_relay) != 0);
+      entry.is_cached &&
+      !(IsUsable(backup_relay) && cache.FindCohortFill(stream, stream.reservation, *backup_relay));
   if (lacks_backup_fill && HasOtherUpNode(stream.region->relays, relay)) {
     // Another copy, or else an origin, unless the title's viewers would take all of it.
     PlacementRules rules{.priority = kUrgent, .requires_backup_relay = true};
@@ -159,11 +161,23 @@ PathRepair::Repair PathRepair::RepairPath(StreamTableEntry& entry) {
   if (is_damaged(backup_origin) || (lacks_backup_fill && IsUsable(backup_relay))) {
     return place(same_relay, pb::CAUSE_REPROTECTION);
   }
-  if (!entry.is_cached && !entry.is_cache_fill && find_fill(relay) != 0 &&
-      place({kChange, FetchChoice::kCacheOnly, relay}, pb::CAUSE_CACHE_FILL)) {
-    return pb::CAUSE_CACHE_FILL;
+  if (!entry.is_cached && !entry.is_cache_fill && ledger_.now() >= entry.next_absorption_time &&
+      cache.FindUsableFill(stream, stream.reservation, relay)) {
+    if (place({kChange, FetchChoice::kCacheOnly, relay}, pb::CAUSE_CACHE_FILL))
+      return pb::CAUSE_CACHE_FILL;
+    entry.PostponeAbsorption(ledger_);
   }
   return ReprotectStream(entry);
+}
+
+PathRepair::Repair PathRepair::LeaveWindow(StreamTableEntry& entry) {
+  const PlannedStream& stream = *entry.stream;
+  entry.next_repair_time = ledger_.now() + kPausedWindowRetryInterval;
+  PlacementRules rules{Priority::kChange, FetchChoice::kCacheOnly};
+  if (stream.is_stock_player) rules.required_relay = entry.path.relay;
+  PlacementFailure failure = placer_.PlaceStream(stream, stream.reservation, rules);
+  if (failure) failure = LeaveCacheFill(placer_, stream, Priority::kUpgrade);
+  return CountAttempt(failure, pb::CAUSE_CACHE_FILL);
 }
 
 PathRepair::Repair PathRepair::ReprotectStream(const StreamTableEntry& entry) {
@@ -247,7 +261,7 @@ bool PathRepair::CanDeparturesYieldBackup(const PlannedStream& stream, NodeIndex
   return node != primary && topology_.IsUp(node) &&
          Rate(ledger_.GetLimit({node})) >= GetBackupRate(stream) &&
          (!reservation.is_cached() ||
-          streams_.cache().FindUsableFill(stream, reservation, node) != 0);
+          streams_.cache().FindCohortFill(stream, reservation, node) != nullptr);
 }
 
 bool PathRepair::HasOtherUpNode(std::span<const NodeIndex> nodes, NodeIndex primary) const {

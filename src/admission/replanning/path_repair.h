@@ -29,6 +29,8 @@ class PathRepair {
   // Each returns the cause of the change that it made, if it made one.
   using Repair = std::optional<pb::ChangeCause>;
   Repair RepairPath(StreamTableEntry& entry);
+  // Gives a paused stream that its window has passed another window, or else a floor on an origin.
+  Repair LeaveWindow(StreamTableEntry& entry);
   Repair ReprotectStream(const StreamTableEntry& entry);
   // Moves a backup that no longer fits its link. The stream keeps it if no other node has capacity.
   Repair MoveBackupOffDroppedLink(const PlannedStream& stream);

@@ -190,9 +190,7 @@ bool OriginFetcher::CanBeginRead(RelayStream& stream) const {
   const Duration read_time = GetMaxReadTime(stream.origins().current());
   const Duration end_clock = schedule.GetTime(stream.window().fetched_offset()) + read_time;
   const Bytes window_size =
-      stream.plan().is_cache_fill
-          ? schedule.GetCatchUpRate() * read_time
-          : schedule.GetCatchUpSize(end_clock, read_time, /*max_transfer_size=*/0_B);
+      schedule.GetCatchUpSize(end_clock, read_time, /*max_transfer_size=*/0_B);
   return resources_.max_transfer_size() * pending_count < window_size;
 }
 

@@ -87,7 +87,7 @@ void RelayCore::ReleaseStream(StreamId id, uint64_t generation, Instant now) {
 }
 
 bool RelayCore::CanActivate(StreamId id, const RelayPlan& plan) {
-  if (plan.is_cache_fill && plan.end_offset > resources_.allocator().pool_size()) return false;
+  if (plan.is_cache_fill && plan.GetCacheSize() > resources_.allocator().pool_size()) return false;
   const RelayStream* stream = FindStream(streams_, id);
   if (!stream) return plan.clock_mode != pb::CLOCK_UNCHANGED;
   return plan.generation > stream->plan().generation && stream->CanActivate(plan);

@@ -62,6 +62,7 @@ std::optional<RelayPlan> RelayPlan::Parse(const pb::StreamPlan& plan, Instant ar
       .backup_origin = plan.backup_origin(),
       .is_backup_origin_unreserved = plan.is_backup_origin_unreserved(),
       .is_cache_fill = plan.is_cache_fill(),
+      .is_cache_window = plan.is_cache_window(),
       .cache_fill_id = plan.cache_fill_id(),
       .initial_guard = GetInitialGuard(plan),
       .is_stock_player = plan.is_stock_player(),

@@ -19,6 +19,9 @@ struct RelayPlan {
   // Absent if `plan` is malformed.
   static std::optional<RelayPlan> Parse(const pb::StreamPlan& plan, Instant arrival_time);
 
+  // What a cache fill keeps.
+  Bytes GetCacheSize() const { return is_cache_window ? relay_buffer_size : end_offset; }
+
   Instant arrival_time{};
   uint64_t generation = 0;
   uint64_t min_token_generation = 0;
@@ -43,6 +46,7 @@ struct RelayPlan {
   std::string backup_origin;
   bool is_backup_origin_unreserved = false;
   bool is_cache_fill = false;
+  bool is_cache_window = false;
   StreamId cache_fill_id = 0;
   InitialGuard initial_guard;
   bool is_stock_player = false;

@@ -51,10 +51,15 @@ std::shared_ptr<const CachedRendition> RelayResources::FindCacheFill(StreamId id
 std::shared_ptr<const CachedRendition> RelayResources::FindCacheFill(uint64_t title_version,
                                                                      SourcePosition source) const {
   const std::lock_guard lock(cache_mutex_);
+  const auto get_end = [](const CachedRendition& fill) {
+    return fill.start.offset + fill.filled_size.load();
+  };
+  std::shared_ptr<const CachedRendition> best;
   for (const auto& [id, fill] : cache_fills_) {
-    if (fill->CoversPosition(title_version, source)) return fill;
+    if (fill->CoversPosition(title_version, source) && (!best || get_end(*fill) > get_end(*best)))
+      best = fill;
   }
-  return nullptr;
+  return best;
 }
 
 }  // namespace wavelength

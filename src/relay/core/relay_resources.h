@@ -3,6 +3,7 @@
 #include <atomic>
 #include <memory>
 #include <mutex>
+#include <shared_mutex>
 #include <unordered_map>
 
 #include "base/units.h"
@@ -20,18 +21,24 @@ namespace wavelength {
 
 // The bytes of a cache fill. One worker appends, and the streams of all workers read.
 struct CachedRendition {
-  CachedRendition(BlockAllocator& allocator, uint64_t title_version, SourcePosition start)
-      : title_version(title_version), start(start), buffer(allocator) {}
+  CachedRendition(BlockAllocator& allocator, uint64_t title_version, SourcePosition start,
+                  Bytes max_size)
+      : title_version(title_version), start(start), max_size(max_size), buffer(allocator) {}
 
   // True if the fill holds or will hold the bytes from `source`.
   bool CoversPosition(uint64_t source_title_version, SourcePosition source) const {
     return title_version == source_title_version && start.rendition == source.rendition &&
-           start.offset <= source.offset;
+           start.offset + discarded_size.load() <= source.offset;
   }
 
   const uint64_t title_version;
   const SourcePosition start;  // The source of the buffer's offset 0.
+  // A fill that is longer than this is a window, and discards its oldest bytes.
+  const Bytes max_size;
   StreamBuffer buffer;
+  // A reader holds it from its check of discarded_size until it has copied the bytes.
+  mutable std::shared_mutex discard_mutex;
+  std::atomic<Bytes> discarded_size{};
   std::atomic<Bytes> filled_size{};
   // The end of the bytes that streams are about to send. Any reader may increase it.
   mutable std::atomic<Bytes> demanded_size{};
@@ -59,7 +66,7 @@ class RelayResources {
   void PublishCacheFill(StreamId id, std::shared_ptr<const CachedRendition> cache);
   void EraseCacheFill(StreamId id);
   std::shared_ptr<const CachedRendition> FindCacheFill(StreamId id) const;  // Null if unknown.
-  // A fill that covers `source`, or null.
+  // Of the fills that cover `source`, the one that has fetched furthest; null if there is none.
   std::shared_ptr<const CachedRendition> FindCacheFill(uint64_t title_version,
                                                        SourcePosition source) const;
 

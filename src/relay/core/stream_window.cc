@@ -36,9 +36,11 @@ void StreamWindow::SwapBytes(StreamWindow& other) {
 }
 
 void StreamWindow::PublishAsCacheFill(const RelayPlan& plan) {
-  published_fill_ = std::make_shared<CachedRendition>(resources_.allocator(), plan.title_version,
-                                                      *plan.splice_map.LocateOffset(0_B));
-  published_fill_->buffer.Reserve(plan.end_offset);
+  published_fill_ =
+      std::make_shared<CachedRendition>(resources_.allocator(), plan.title_version,
+                                        *plan.splice_map.LocateOffset(0_B), plan.GetCacheSize());
+  // A window can begin and end within a block.
+  published_fill_->buffer.Reserve(plan.GetCacheSize() + resources_.allocator().block_size());
   resources_.PublishCacheFill(id_, published_fill_);
 }
 
@@ -91,6 +93,12 @@ Bytes StreamWindow::GetAvailableEnd(const RelayPlan& plan) const {
   return offset;
 }
 
+std::shared_lock<std::shared_mutex> StreamWindow::LockNextBytes() const {
+  const CachedSplice* splice = FindCachedSplice(sent_offset_);
+  return splice ? std::shared_lock(splice->fill->discard_mutex)
+                : std::shared_lock<std::shared_mutex>();
+}
+
 std::optional<MediaWrite> StreamWindow::GetNextWrite(const RelayPlan& plan,
                                                      Bytes end_offset) const {
   end_offset =
@@ -102,6 +110,7 @@ std::optional<MediaWrite> StreamWindow::GetNextWrite(const RelayPlan& plan,
     return MediaWrite{{&own_buffer_, sent_offset_, size}, source};
   }
   const CachedSplice& splice = *FindCachedSplice(sent_offset_);
+  if (sent_offset_ + splice.shift < splice.fill->discarded_size.load()) return std::nullopt;
   return MediaWrite{{&splice.fill->buffer, sent_offset_ + splice.shift, end_offset - sent_offset_},
                     source};
 }
@@ -112,6 +121,15 @@ Bytes StreamWindow::GetRequestedOffset() const {
 
 Bytes StreamWindow::BeginRead(ReadId id, Bytes end_offset) {
   const Bytes offset = GetRequestedOffset();
+  if (published_fill_) {
+    CachedRendition& fill = *published_fill_;
+    end_offset = std::min(end_offset, fetched_offset_ + fill.max_size);
+    if (const Bytes size = end_offset - fill.max_size; size > fill.discarded_size.load()) {
+      const std::lock_guard lock(fill.discard_mutex);
+      fill.discarded_size.store(size);
+      fill.buffer.DiscardBefore(size);
+    }
+  }
   end_offset = GetFetchBuffer().Extend(end_offset);
   if (end_offset > offset) reads_.push_back({id, offset, end_offset, end_offset});
   return end_offset - offset;

@@ -55,6 +55,8 @@ class StreamWindow {
   Bytes GetFetchEnd(const RelayPlan& plan) const;
   // The end of the bytes that can be sent now.
   Bytes GetAvailableEnd(const RelayPlan& plan) const;
+  // While the result exists, no other worker discards the bytes that GetNextWrite returns.
+  [[nodiscard]] std::shared_lock<std::shared_mutex> LockNextBytes() const;
   // The next bytes to send, up to `end_offset` or the next splice. Absent if there are none.
   std::optional<MediaWrite> GetNextWrite(const RelayPlan& plan, Bytes end_offset) const;
 

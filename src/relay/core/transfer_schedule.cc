@@ -57,6 +57,4 @@ Bytes TransferSchedule::GetCatchUpSize(Duration clock, Duration elapsed,
   return std::max(size, max_transfer_size / 8);
 }
 
-Rate TransferSchedule::GetCatchUpRate() const { return mean_rate_ * kCatchUpFactor; }
-
 }  // namespace wavelength

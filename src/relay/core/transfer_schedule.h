@@ -24,8 +24,6 @@ class TransferSchedule {
 
   // How far a hop that is behind may advance in the `elapsed` time before `clock`.
   Bytes GetCatchUpSize(Duration clock, Duration elapsed, Bytes max_transfer_size) const;
-  // The rate at which it then runs, on average.
-  Rate GetCatchUpRate() const;
 
   Bytes first_offset() const { return points_.front().offset; }
   Bytes last_offset() const { return points_.back().offset; }

@@ -64,6 +64,7 @@ void ViewerSender::WriteNextRange(RelayStream& stream, Bytes max_size, Instant n
   const Bytes end_offset =
       std::min(stream.send_pacer().WithholdKeepalives(stream.GetSendTarget(), now),
                window.sent_offset() + max_size);
+  const auto lock = window.LockNextBytes();
   std::optional<MediaWrite> write = window.GetNextWrite(stream.plan(), end_offset);
   if (!write) return;
   write->is_last = window.sent_offset() + write->range.size >= stream.GetResponseEnd();

@@ -1,0 +1,189 @@
+// Relays cache windows of a title that exceeds their buffers.
+#include <gmock/gmock.h>
+
+#include "smoothing/polyline.h"
+#include "tests/admission/reference_ledger.h"
+
+namespace wavelength {
+namespace {
+
+const TitleList& GetLongTitles() {
+  static const TitleList titles =
+      GenerateTitles({.title_count = 2, .min_duration = 40min, .max_duration = 40min}).value();
+  return titles;
+}
+
+Polyline DecodePolyline(const pb::Polyline& message) {
+  Polyline polyline;
+  for (int index = 0; index < message.offset_size(); ++index) {
+    polyline.push_back({Duration(message.time_us(index)), Bytes(message.offset(index))});
+  }
+  return polyline;
+}
+
+class WindowTest : public testing::Test {
+ protected:
+  // Returns the number of refusals.
+  int PlayRelease(int play_count, Duration interval) {
+    int refusal_count = 0;
+    for (int index = 0; index < play_count; ++index) {
+      const Bytes buffer_size = index % 2 == 0 ? 4_MiB : 16_MiB;
+      const PlanOutcome outcome = network.PlayTitle(0, network.MakeRequest(0s, buffer_size), 30s);
+      refusal_count += GetRefusalReason(outcome).has_value();
+      if (index % 4 == 3) network.RunFor(4 * interval);
+    }
+    network.RunFor(10s);
+    return refusal_count;
+  }
+
+  std::vector<StreamId> FindViewers() const {
+    return network.FindStreams([](const StreamSummary& summary) {
+      return !summary.is_cache_fill && summary.state == pb::STREAM_ADMITTED;
+    });
+  }
+
+  size_t CountCachedViewers() const {
+    return std::ranges::count_if(
+        FindViewers(), [&](StreamId id) { return network.log.at(id).cache_fill_id() != 0; });
+  }
+
+  pb::StreamPlan GetPlan(StreamId id) const {
+    pb::StreamPlan plan;
+    network.planner.WritePlan({id, pb::CAUSE_PLAY, pb::CLOCK_UNCHANGED}, plan);
+    return plan;
+  }
+
+  // Compares the plans that a relay would get: the window must hold each byte when it is sent.
+  testing::AssertionResult HoldsEveryByte(StreamId window_id, StreamId id) const {
+    const pb::StreamPlan window = GetPlan(window_id);
+    const pb::StreamPlan plan = GetPlan(id);
+    const pb::Splice& splice = *plan.splices().rbegin();
+    const Bytes shift(splice.source_offset() - splice.stream_offset() -
+                      window.splices(0).source_offset());
+    const Polyline head = DecodePolyline(window.fetch_schedule());
+    for (const auto [clock, offset] : DecodePolyline(plan.send_schedule())) {
+      const LedgerTime time = LedgerTime(network.log.at(id).clock_origin_us()) + clock;
+      if (time < network.now || offset.count() < splice.stream_offset()) continue;
+      const Bytes head_offset =
+          EvaluatePolyline(head, time - LedgerTime(network.log.at(window_id).clock_origin_us()));
+      const Bytes tail_offset = std::max(head_offset - Bytes(window.relay_buffer_bytes()), 0_B);
+      if (offset + shift > head_offset || offset + shift < tail_offset) {
+        return testing::AssertionFailure()
+               << "stream " << id << " needs offset " << (offset + shift).count() << " at clock "
+               << ToSeconds(clock) << ", and its window holds " << tail_offset.count() << " to "
+               << head_offset.count();
+      }
+    }
+    return testing::AssertionSuccess();
+  }
+
+  // On the relay and on the backup relay of every cached viewer.
+  void CheckWindows() {
+    const std::vector<StreamId> fill_ids =
+        network.FindStreams([](const StreamSummary& summary) { return summary.is_cache_fill; });
+    for (const StreamId id : FindViewers()) {
+      const pb::Reservation& reservation = network.log.at(id);
+      if (reservation.cache_fill_id() == 0) continue;
+      ASSERT_TRUE(HoldsEveryByte(reservation.cache_fill_id(), id));
+      if (!reservation.path().has_backup_relay()) continue;
+      const auto backup_id = std::ranges::find_if(fill_ids, [&](StreamId fill_id) {
+        const pb::Reservation& fill = network.log.at(fill_id);
+        return fill.path().relay() == reservation.path().backup_relay() &&
+               fill.cohort_start_us() == reservation.cohort_start_us() &&
+               fill.splices(0).rendition() == reservation.splices().rbegin()->rendition();
+      });
+      ASSERT_NE(backup_id, fill_ids.end());
+      ASSERT_TRUE(HoldsEveryByte(*backup_id, id));
+    }
+    for (const StreamId id : fill_ids) {
+      Polyline head = DecodePolyline(GetPlan(id).fetch_schedule());
+      const pb::Reservation& fill = network.log.at(id);
+      head = ClipPolyline(std::move(head), network.now - LedgerTime(fill.clock_origin_us()));
+      // Offsets are whole bytes.
+      ASSERT_LE(ComputePeakRate(head), Rate(fill.fetch_floor_bps()).ScaleBy(1.01));
+    }
+    EXPECT_TRUE(ReferenceLedger(network).FitsCapacity());
+  }
+
+  TestNetwork network{{.admission = {.cache_windows = true},
+                       .relay_count = 6,
+                       .origin_egress = 150_Mbps,
+                       .relay_egress = 1_Gbps,
+                       .relay_buffer = 1_GiB},
+                      GetLongTitles()};
+};
+
+TEST_F(WindowTest, AdmitsAReleaseThatExceedsTheOriginsAndTheCache) {
+  EXPECT_EQ(PlayRelease(600, 25ms), 0);
+  EXPECT_EQ(FindViewers().size(), 600);
+  EXPECT_GT(CountCachedViewers(), 500);
+  CheckWindows();
+  EXPECT_TRUE(ReferenceLedger(network).SurvivesAnyFailure());
+}
+
+TEST_F(WindowTest, SuppliesSuccessiveCohortsThroughPausesAndSeeks) {
+  EXPECT_EQ(PlayRelease(300, 1s), 0);
+  for (int round = 0; round < 4; ++round) {
+    const std::vector<StreamId> ids = FindViewers();
+    for (size_t index = 0; index < 20; ++index) {
+      const StreamId id = ids[(round * 20 + index) % ids.size()];
+      const Duration position = FromSeconds(network.random.DrawUniform(0, 600));
+      network.ConfirmOutcome(
+          index % 2 == 0 ? network.planner.SeekStream(id, position, network.now)
+                         : network.planner.PauseStream(network.ReportProgress(id), network.now));
+    }
+    network.RunFor(45s);
+    for (const StreamId id : network.FindStreamsInState(pb::STREAM_PAUSED)) {
+      EXPECT_FALSE(GetRefusalReason(network.ConfirmOutcome(
+          network.planner.ContinueStream(network.ReportProgress(id), {}, network.now))));
+    }
+    CheckWindows();
+  }
+  EXPECT_EQ(FindViewers().size(), 300);
+}
+
+TEST_F(WindowTest, ViewersOfAFailedRelayContinueFromTheWindowsOfTheirBackups) {
+  PlayRelease(400, 25ms);
+  const NodeIndex relay = network.GetRelay(0);
+  network.SetAvailability(relay, NodeAvailability::kDown);
+  const std::vector<StreamId> ids = FindViewers();
+  for (const StreamId id : ids) {
+    if (network.planner.SummarizeStream(id).path->relay != relay) continue;
+    ASSERT_FALSE(GetRefusalReason(network.ConfirmOutcome(network.planner.ContinueStream(
+        network.planner.EstimateProgress(id, network.now), relay, network.now))));
+  }
+  network.RunFor(5s);
+  EXPECT_EQ(FindViewers(), ids);
+  EXPECT_THAT(network.FindDowngradedStreams(), testing::IsEmpty());
+  CheckWindows();
+}
+
+TEST_F(WindowTest, ARestoredPlannerHasTheSameWindows) {
+  PlayRelease(200, 25ms);
+  TestNetwork restored(network.options, GetLongTitles());
+  restored.now = network.now;
+  restored.log = network.log;
+  for (const auto& [id, reservation] : network.log) {
+    restored.planner.RestoreStream(id, restored.titles[0], reservation, restored.now);
+  }
+  for (const auto& [id, reservation] : network.log) {
+    pb::StreamPlan plan;
+    restored.planner.WritePlan({id, pb::CAUSE_PLAY, pb::CLOCK_UNCHANGED}, plan);
+    ASSERT_EQ(plan.SerializeAsString(), GetPlan(id).SerializeAsString());
+  }
+  restored.RunFor(2s);
+  EXPECT_EQ(std::ranges::count(restored.history, pb::CAUSE_CACHE_EVICTION, &StreamChange::cause),
+            0);
+}
+
+TEST_F(WindowTest, WindowsAreEvictedAfterTheirViewers) {
+  PlayRelease(200, 25ms);
+  for (const StreamId id : FindViewers()) {
+    network.ConfirmOutcome(network.planner.EndStream(id, pb::CAUSE_STOP, network.now));
+  }
+  network.RunFor(130s);
+  EXPECT_THAT(network.log, testing::IsEmpty());
+}
+
+}  // namespace
+}  // namespace wavelength
