@@ -51,7 +51,22 @@ The risk was that a slower signal lets a ramp overshoot. `bench` with 70 plays a
 
 Four runs with 200 plays a second at `byte_scale` 1/16 had no stall either, but the load generator's handshakes limited them.
 
-Still open: a worker's utilization counts the time stolen from it as idle, so one saturated worker on a host with idle cores and over 20% steal does not close its node.
+### A backlog of plays
+
+Starts cost more than steady streams, so a backlog saturates CPUs that can carry all of its streams. The client library now repeats a play that gets
+`no_cpu_time` for 30 s, with the backoff of a shed play. Each row is one run of 9,000 plays within 0.5 s on 4 cores, without TLS, at `byte_scale` 1/64.
+
+| Client | Admitted | Stalls |
+|---|---|---|
+| The refusal is final | 3,643 | 0 |
+| It repeats the play | 8,940 within 20 s | 0 |
+
+Neither run had a takeover, a rollback or a `node_unavailable`. The cost is that a lasting shortage is reported 30 s later, after about ten attempts that the
+leader plans and logs. The saturating ramp above then admitted 2,298 viewers without a stall.
+
+### Still open
+
+A worker's utilization counts the time stolen from it as idle, so one saturated worker on a host with idle cores and over 20% steal does not close its node.
 A relay's handshakes for plays count as load if they last for seconds, although shedding them would free that time.
 
 ## Recovery

@@ -192,6 +192,23 @@ TEST_F(ClientRelayCallTest, RefusesAPlayThatIsShedForAMinute) {
   EXPECT_TRUE(core.is_finished());
 }
 
+TEST_F(ClientRelayCallTest, RepeatsAPlayWithBackoffUntilTheNodesHaveCpuTime) {
+  core.Start(now);
+  RefuseCallsUntil(ProblemReason::kNoCpuTime, Instant(20s));
+  EXPECT_FALSE(event_times.contains(kRefused));
+  EXPECT_LT(calls.size(), 20);
+  SendReply(MakeLocatedAdmission());
+  EXPECT_EQ(event_times[kAdmitted].size(), 1);
+}
+
+TEST_F(ClientRelayCallTest, RefusesAPlayThatLacksCpuTimeForHalfAMinute) {
+  core.Start(now);
+  RefuseCallsUntil(ProblemReason::kNoCpuTime, Instant(10min));
+  EXPECT_THAT(event_times[kRefused],
+              ElementsAre(testing::AllOf(testing::Ge(30s), testing::Le(35s))));
+  EXPECT_EQ(last_reason, ProblemReason::kNoCpuTime);
+}
+
 TEST_F(ClientRelayCallTest, RetriesAPlayWhoseLastPendingAttemptTimesOut) {
   core.Start(now);
   AdvanceClock(3500ms);

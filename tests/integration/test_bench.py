@@ -77,8 +77,10 @@ def test_reports_the_network_option_and_a_late_load_process(tmp_path, network_na
 
 
 def test_nodes_above_max_cpu_load_get_no_new_streams(run_bench):
+    # The client reports the refusal after it has repeated the play for 30 to 35 s.
     report = run_bench({
-        **SCENARIO, "admission": {"max_cpu_load": 0, "min_streams_for_cpu_limit": 20},
+        **SCENARIO, "duration_s": 42,
+        "admission": {"max_cpu_load": 0, "min_streams_for_cpu_limit": 20},
         "load": {"initial_viewer_count": 60, "ramp_s": 8}})
     assert report["admitted_count"] >= 20
     assert list(report["refusals_by_reason"]) == ["no_cpu_time"]

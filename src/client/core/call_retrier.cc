@@ -81,7 +81,7 @@ std::optional<CallServer> CallRetrier::ChooseServer() {
 
 void CallRetrier::ScheduleHedge(Instant now) {
   // A hedge of a shed call would add a handshake and a second request to the overload.
-  if (retry_server_ && last_refusal_->reason == ProblemReason::kOverloaded) return;
+  if (retry_server_ && IsSheddingReason(last_refusal_->reason)) return;
   if (pending_attempts_.size() >= std::min(servers_.size(), kMaxPendingAttemptCount)) return;
   is_next_attempt_hedge_ = true;
   const bool is_at_relay = pending_attempts_.back().server.is_relay();
@@ -97,7 +97,7 @@ void CallRetrier::FailAttempt(const CallAttempt& attempt, const Problem& problem
   pending_attempts_.erase(pending);
   const bool is_refusal = problem.reason != ProblemReason::kNotLeader;
   if (is_refusal) last_refusal_ = problem;
-  if (problem.reason == ProblemReason::kOverloaded) last_shed_time_ = now;
+  if (IsSheddingReason(problem.reason)) last_shed_time_ = now;
   if (!attempt.server.is_relay()) has_failed_at_controller_ = true;
   // The retry at retry_server_ is scheduled or pending, and a second series would double the load.
   if (retry_server_ && *retry_server_ != attempt.server) return;

@@ -48,7 +48,7 @@ class CallRetrier {
   const std::optional<CallServer>& last_server() const { return last_server_; }
   // The call's last problem other than kNotLeader, which states only that no decision arrived.
   const std::optional<Problem>& last_refusal() const { return last_refusal_; }
-  // When the call last got kOverloaded.
+  // When the call last got a reason for which IsSheddingReason holds.
   std::optional<Instant> last_shed_time() const { return last_shed_time_; }
   bool has_timed_out() const { return timeout_count_ > 0; }
   bool has_failed_at_controller() const { return has_failed_at_controller_; }

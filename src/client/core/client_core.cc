@@ -43,6 +43,10 @@ constexpr Duration kRelayRefreshInterval = 10 * kViewerHeartbeatInterval;
 constexpr Duration kPlayRetryTimeout = 3s;
 // A leader that admits 2,000 plays a second answers a backlog of 120,000 within this time.
 constexpr Duration kShedPlayRetryTimeout = 1min;
+// The starts of a backlog can take the CPU time of relays that will have enough once it has
+// drained. This is shorter, because the leader plans and logs each attempt, and the shortage can be
+// lasting.
+constexpr Duration kCpuShortageRetryTimeout = kShedPlayRetryTimeout / 2;
 // A server without a reply may only be slow. This leaves time for two attempts with a doubled
 // timeout.
 constexpr Duration kSilentPlayRetryTimeout = 15s;
@@ -53,7 +57,7 @@ constexpr Duration kStreamRetryTimeout = 2min;
 bool IsRetryable(StreamCallKind kind, ProblemReason reason) {
   if (kind == StreamCallKind::kPlay) {
     return reason == ProblemReason::kNotLeader || reason == ProblemReason::kStoreUnavailable ||
-           reason == ProblemReason::kOverloaded;
+           IsSheddingReason(reason);
   }
   return reason == ProblemReason::kQuotaExceeded ||
          (reason >= ProblemReason::kNoCapacity && reason != ProblemReason::kQueueTimeout);
@@ -203,7 +207,11 @@ bool ClientCore::HasCallExpired(StreamCallKind kind, Instant now) const {
   if (kind == StreamCallKind::kStop) return age >= kPlayRetryTimeout;
   const std::optional<Instant> shed_time = retrier_.last_shed_time();
   if (kind == StreamCallKind::kPlay) {
-    if (shed_time) return is_stop_requested_ || age >= kShedPlayRetryTimeout;
+    if (shed_time) {
+      const bool lacks_cpu_time = retrier_.last_refusal()->reason == ProblemReason::kNoCpuTime;
+      return is_stop_requested_ ||
+             age >= (lacks_cpu_time ? kCpuShortageRetryTimeout : kShedPlayRetryTimeout);
+    }
     if (retrier_.has_timed_out() && !is_stop_requested_) return age >= kSilentPlayRetryTimeout;
     // The relays of an old list may all be gone.
     return age >= kPlayRetryTimeout &&

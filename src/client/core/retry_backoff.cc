@@ -33,8 +33,7 @@ Duration ComputeRetryDelay(size_t failure_count) {
 
 Duration RetryBackoff::DrawDelay(const Problem& problem, Instant now, Random& random) {
   const bool is_play = kind_ == StreamCallKind::kPlay;
-  if (problem.reason == ProblemReason::kOverloaded ||
-      problem.reason == ProblemReason::kNodeUnavailable) {
+  if (IsSheddingReason(problem.reason) || problem.reason == ProblemReason::kNodeUnavailable) {
     ++shed_attempt_count_;
   }
   if (now - start_time_ < kFastRetryPeriod &&

@@ -5,6 +5,11 @@
 
 namespace wavelength {
 
+// Whether a server has refused a call for its present load. Only a play gets kNoCpuTime.
+inline bool IsSheddingReason(ProblemReason reason) {
+  return reason == ProblemReason::kOverloaded || reason == ProblemReason::kNoCpuTime;
+}
+
 // The delays between the attempts of one call: exponential backoff with full jitter.
 // docs/set-top-protocol.md states the same rules, and journal/client-relay-calls.md the reasons.
 class RetryBackoff {
