@@ -83,8 +83,8 @@ Result<std::vector<SubtitleTrack>> ExtractVideoCaptions(
   WL_RETURN_IF_ERROR(
       FfmpegCommand("ffmpeg")
           .AddInput(source.path, source.probe_size)
-          .AddArguments({"-nostdin", "-copyts", "-start_at_zero"})
-          .AddArguments({"-map", fmt::format("0:{}", source.video.stream_index)})
+          .SetTimeOrigin(source.file_start)
+          .AddArguments({"-nostdin", "-map", fmt::format("0:{}", source.video.stream_index)})
           .AddArguments({"-s", "16x16", "-sws_flags", "neighbor", "-pix_fmt", "yuv420p"})
           .AddArguments({"-fps_mode", "passthrough", "-enc_time_base", "1:90000"})
           .AddArguments({"-c:v", "libx264", "-preset", "ultrafast", "-a53cc", "1"})

@@ -58,6 +58,10 @@ size_t FfmpegCommand::InsertInput(const std::filesystem::path& path, const std::
   return input_count_ - 1;
 }
 
+FfmpegCommand& FfmpegCommand::SetTimeOrigin(Duration file_start) {
+  return AddArguments({"-copyts", "-output_ts_offset", fmt::format("{}us", -file_start / 1us)});
+}
+
 FfmpegCommand& FfmpegCommand::AddOutput(const std::filesystem::path& path) {
   return AddArguments({"-y", FormatFileUrl(path)});
 }

@@ -29,6 +29,9 @@ class FfmpegCommand {
   FfmpegCommand& AddInput(const std::filesystem::path& path, std::optional<Bytes> probe_size = {});
   // Adds an input after the others, although output options may follow those. Returns its index.
   size_t InsertInput(const std::filesystem::path& path, const std::string& format);
+  // Makes the next output's times count from `file_start`. In a transport or program stream, FFmpeg
+  // would count from the start of the mapped streams.
+  FfmpegCommand& SetTimeOrigin(Duration file_start);
   FfmpegCommand& AddOutput(const std::filesystem::path& path);
 
   // Passes each line of standard output to `visit_line`. Returns the error messages that the

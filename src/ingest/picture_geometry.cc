@@ -21,6 +21,30 @@ VisibleArea RotateVisibleArea(const SourceMedia& source) {
   return area;
 }
 
+// Of the pictures whose fields show different instants, by the field that is earlier.
+struct CombingCounts {
+  int top_first = 0;
+  int bottom_first = 0;
+  int total = 0;  // Includes the other pictures.
+};
+
+Result<CombingCounts> CountCombedPictures(const SourceMedia& source) {
+  CombingCounts counts;
+  WL_RETURN_IF_ERROR(
+      FfmpegCommand("ffmpeg")
+          .AddInput(source.path, source.probe_size)
+          .AddArguments({"-nostdin", "-map", fmt::format("0:{}", source.video.stream_index)})
+          .AddArguments(
+              {"-vf", "idet,metadata=print:key=lavfi.idet.multiple.current_frame:file=-:direct=1"})
+          .AddArguments({"-f", "null", "-"})
+          .Run([&](std::string_view line) {
+            counts.total += line.starts_with("lavfi.idet");
+            counts.top_first += line.ends_with("=tff");
+            counts.bottom_first += line.ends_with("=bff");
+          }));
+  return counts;
+}
+
 }  // namespace
 
 Result<PictureFormats> ListPictureFormats(const SourceMedia& source) {
@@ -84,15 +108,26 @@ std::string BuildWeaveFilters(const SourceMedia& source) {
       is_top_first ? "BOTTOMFIRST" : "TOPFIRST", is_top_first ? "top" : "bottom");
 }
 
-std::string BuildDeinterlaceFilter(const SourceMedia& source) {
+Result<std::string> BuildDeinterlaceFilter(const SourceMedia& source) {
+  // Above the rate at which `idet` takes the detail of a progressive film for combing.
+  constexpr double kMinCombedFraction = 0.02;
+  // A lower share of one order means that the order changes, or that the detection is unsure.
+  constexpr double kMinOrderFraction = 0.9;
+  if (source.pictures.are_fields) return std::string("yadif=mode=send_field,");
   const bool is_interlaced = source.field_order != FieldOrder::kProgressive;
-  // send_field doubles the nominal frame rate even if it passes every picture unchanged.
-  if (!is_interlaced && !source.pictures.has_interlaced_picture) return "yadif=deint=interlaced,";
+  const std::string filter = fmt::format("yadif=deint={}", is_interlaced ? "all" : "interlaced");
+  if (!is_interlaced && !source.pictures.has_interlaced_picture) return filter + ',';
+  WL_ASSIGN_OR_RETURN(const CombingCounts counts, CountCombedPictures(source));
+  const double combed_count = counts.top_first + counts.bottom_first;
+  if (combed_count <= kMinCombedFraction * counts.total) return filter + ',';
   // A codec such as v210 has no field order, so only the container states it.
-  const bool needs_parity =
-      !source.pictures.has_interlaced_picture && source.field_order == FieldOrder::kBottomFirst;
-  return fmt::format("yadif=mode=send_field:parity={}:deint={},", needs_parity ? "bff" : "auto",
-                     is_interlaced ? "all" : "interlaced");
+  std::string_view parity =
+      !source.pictures.has_interlaced_picture && source.field_order == FieldOrder::kBottomFirst
+          ? "bff"
+          : "auto";
+  if (counts.top_first >= kMinOrderFraction * combed_count) parity = "tff";
+  if (counts.bottom_first >= kMinOrderFraction * combed_count) parity = "bff";
+  return fmt::format("{}:mode=send_field:parity={},", filter, parity);
 }
 
 std::string BuildCropFilter(const SourceMedia& source) {

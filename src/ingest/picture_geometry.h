@@ -19,8 +19,10 @@ void AddCodecCropOptions(FfmpegCommand& command, const SourceMedia& source);
 
 // Joins the fields that are coded as separate pictures.
 std::string BuildWeaveFilters(const SourceMedia& source);
-// Makes a frame of each field of interlaced video.
-std::string BuildDeinterlaceFilter(const SourceMedia& source);
+// Makes a frame of each field of interlaced video, unless both fields always show the same instant.
+// Decodes such video, because files state the field order wrongly, or mark progressive film as
+// interlaced.
+Result<std::string> BuildDeinterlaceFilter(const SourceMedia& source);
 // Applies the visible area that the container states.
 std::string BuildCropFilter(const SourceMedia& source);
 

@@ -14,6 +14,7 @@
 #include "ingest/subtitle_cues.h"
 #include "ingest/subtitle_files.h"
 #include "ingest/subtitle_origin.h"
+#include "ingest/teletext_pages.h"
 #include "ingest/ttml.h"
 #include "media/title_files.h"
 
@@ -24,14 +25,12 @@ constexpr auto kTextCodecs =
     std::to_array<std::string_view>({"ass", "mov_text", "ssa", "subrip", "text", "webvtt"});
 constexpr Bytes kMaxSubtitleFileSize = 64_MiB;
 
-Result<std::string> ExtractText(const std::filesystem::path& path, std::optional<Bytes> probe_size,
-                                int stream_index, const std::string& codec,
+// `command` has one input.
+Result<std::string> ExtractText(FfmpegCommand command, int stream_index, const std::string& codec,
                                 const std::string& format) {
   std::string text;
   WL_ASSIGN_OR_RETURN(const std::string messages,
-                      FfmpegCommand("ffmpeg")
-                          .AddInput(path, probe_size)
-                          .AddArguments({"-nostdin", "-map", fmt::format("0:{}", stream_index)})
+                      command.AddArguments({"-nostdin", "-map", fmt::format("0:{}", stream_index)})
                           .AddArguments({"-c", codec, "-f", format, "pipe:1"})
                           .Run([&](std::string_view line) { text.append(line).append("\n"); }));
   // FFmpeg omits a cue that it cannot decode, and still exits with status 0.
@@ -43,7 +42,8 @@ Result<std::string> ExtractText(const std::filesystem::path& path, std::optional
 Result<std::vector<SubtitleCue>> ExtractCues(const std::filesystem::path& path,
                                              std::optional<Bytes> probe_size, int stream_index,
                                              std::string_view codec) {
-  const auto extract_text = std::bind_front(ExtractText, path, probe_size, stream_index);
+  const auto extract_text = std::bind_front(
+      ExtractText, FfmpegCommand("ffmpeg").AddInput(path, probe_size), stream_index);
   Result<std::string> text;
   if (codec == "subrip" || codec == "webvtt") {
     // FFmpeg's decoders of these two drop the text that resembles an unknown tag.
@@ -53,7 +53,7 @@ Result<std::vector<SubtitleCue>> ExtractCues(const std::filesystem::path& path,
     WL_ASSIGN_OR_RETURN(const TemporaryDirectory directory, TemporaryDirectory::Create());
     const std::filesystem::path script_file = directory.path() / "script.ass";
     WL_RETURN_IF_ERROR(WriteFileAtomically(script_file, RemoveAssMarkup(script), {.sync = false}));
-    text = ExtractText(script_file, std::nullopt, 0, "webvtt", "webvtt");
+    text = ExtractText(FfmpegCommand("ffmpeg").AddInput(script_file), 0, "webvtt", "webvtt");
   } else {
     text = extract_text("webvtt", "webvtt");
   }
@@ -94,11 +94,36 @@ Result<std::vector<SubtitleCue>> ExtractTtmlCues(const SourceMedia& source,
   return cues;
 }
 
+Result<std::vector<SubtitleTrack>> ExtractTeletextTracks(
+    const SourceMedia& source, const SourceTrack& track,
+    const std::filesystem::path& scratch_directory) {
+  if (source.timeline.discontinuity_count() > 0)
+    return MakeInvalidArgument("teletext cannot be joined at timestamp discontinuities");
+  WL_ASSIGN_OR_RETURN(const auto pages,
+                      ListTeletextSubtitlePages(source, track, scratch_directory));
+  std::vector<SubtitleTrack> tracks;
+  for (const auto& [page, language] : pages) {
+    FfmpegCommand command("ffmpeg");
+    command.AddArguments({"-txt_format", "text", "-txt_page", std::to_string(page)})
+        .AddArguments({"-fix_sub_duration"})  // A page is shown until its next transmission.
+        .AddInput(source.path, source.probe_size)
+        .SetTimeOrigin(source.file_start);
+    WL_ASSIGN_OR_RETURN(const std::string text,
+                        ExtractText(command, track.stream_index, "webvtt", "webvtt"));
+    WL_ASSIGN_OR_RETURN(std::vector<SubtitleCue> page_cues, ParseSubtitles(text));
+    std::vector<SubtitleCue> cues;
+    for (SubtitleCue& cue : page_cues) AppendCue(cues, std::move(cue));  // A page can be repeated.
+    if (!cues.empty()) tracks.push_back({std::move(cues), language});
+  }
+  return tracks;
+}
+
 Result<std::vector<SubtitleTrack>> ExtractTracks(const SourceMedia& source,
                                                  const SourceTrack& track,
                                                  const std::filesystem::path& scratch_directory) {
   if (track.codec == "eia_608" || track.codec == kAncillaryDataCodec)
     return ExtractTrackCaptions(source, track, scratch_directory);
+  if (track.codec == "dvb_teletext") return ExtractTeletextTracks(source, track, scratch_directory);
   if (track.codec != "ttml" && std::ranges::count(kTextCodecs, track.codec) == 0)
     return MakeInvalidArgument("{} is not a text format that FFmpeg decodes", track.codec);
   WL_ASSIGN_OR_RETURN(std::vector<SubtitleCue> cues,
@@ -222,11 +247,12 @@ class SubtitleWriter {
     observer_.report_warning(fmt::format("{} is omitted: {}", description, cause));
   }
 
-  // `language` is that of the first caption channel.
+  // `language` is that of the first track, unless it states its own.
   Status WriteSourceTracks(const SourceMedia& source, std::string language,
                            std::vector<SubtitleTrack>& tracks) {
     for (SubtitleTrack& track : tracks) {
       SubtractSourceGaps(source, track);
+      if (!track.language.empty()) language = track.language;
       WL_RETURN_IF_ERROR(WriteTrack(std::exchange(language, "und"), track, GetStart(source)));
     }
     return {};

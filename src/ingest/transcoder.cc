@@ -151,15 +151,16 @@ std::string BuildRepeatFilters(Duration end) {
 }
 
 // Every rendition has the same picture size, so that a switch never reconfigures a decoder.
-std::string BuildFilterGraph(const SourceMedia& source, PictureSize output_size,
-                             std::string_view conversion_filters) {
+Result<std::string> BuildFilterGraph(const SourceMedia& source, PictureSize output_size,
+                                     std::string_view conversion_filters) {
+  WL_ASSIGN_OR_RETURN(const std::string deinterlace_filter, BuildDeinterlaceFilter(source));
   std::string graph = fmt::format("[0:{}]{}", source.video.stream_index, conversion_filters);
   std::array filters{BuildScaleFilter(output_size), BuildColorFilters(source)};
   // The color filters need the conversion's constant size.
   if (!conversion_filters.empty()) std::ranges::reverse(filters);
   // The bars are added last, so that they are black in the output's colors.
   graph +=
-      fmt::format("{}{}{}{},{}", BuildWeaveFilters(source), BuildDeinterlaceFilter(source),
+      fmt::format("{}{}{}{},{}", BuildWeaveFilters(source), deinterlace_filter,
                   BuildCropFilter(source), fmt::join(filters, ","), BuildPadFilters(output_size));
   if (source.HasLateVideo() || ComputeHoldDuration(source) > 0s)
     graph += ',' + BuildHoldFilters(source);
@@ -169,16 +170,29 @@ std::string BuildFilterGraph(const SourceMedia& source, PictureSize output_size,
   return graph;
 }
 
+std::string BuildX264Parameters(const SourceMedia& source) {
+  constexpr double kMaxNominalFrameRate = 60;  // A variable rate is often stated as 1,000.
+  std::string parameters = "keyint=infinite:scenecut=0:open-gop=0:stitchable=1";
+  if (!NeedsRepeats(source.video)) return parameters;
+  // Repeats leave no nominal frame rate. x264 would assume that of the time base, and state level
+  // 6.2, which hardware decoders refuse.
+  const bool has_two_fields = source.field_order != FieldOrder::kProgressive;
+  return fmt::format("{}:fps={:.3f}", parameters,
+                     std::clamp<double>(source.frame_rate * (has_two_fields ? 2 : 1),
+                                        kRepeatedFrameRate, kMaxNominalFrameRate));
+}
+
 Status AddVideoEncoders(FfmpegCommand& command, const SourceMedia& source,
                         const EncoderSettings& settings, std::string_view conversion_filters) {
   WL_ASSIGN_OR_RETURN(const PictureSize output_size, ChooseOutputSize(source));
-  command
-      .AddArguments({"-filter_complex", BuildFilterGraph(source, output_size, conversion_filters)})
+  WL_ASSIGN_OR_RETURN(const std::string graph,
+                      BuildFilterGraph(source, output_size, conversion_filters));
+  command.AddArguments({"-filter_complex", graph})
       .AddArguments({"-c:v", "libx264", "-preset", settings.preset})
       .AddArguments({"-fps_mode", "vfr", "-enc_time_base:v", "1:90000"})
       .AddArguments({"-force_key_frames:v", "expr:not(n)+gte(t,prev_forced_t+1.999)"})
       .AddArguments({"-forced-idr", "1"})
-      .AddArguments({"-x264-params", "keyint=infinite:scenecut=0:open-gop=0:stitchable=1"});
+      .AddArguments({"-x264-params", BuildX264Parameters(source)});
   for (size_t index = 0; index < kLadderSteps.size(); ++index) {
     const auto add_option = [&](std::string_view name, int64_t value) {
       command.AddArguments({fmt::format("-{}:v:{}", name, index), std::to_string(value)});

@@ -183,7 +183,8 @@ TEST_F(BroadcastSubtitlesTest, ConvertsTheCaptionsInTheVideo) {
   }
   WriteFile("in.m2v", video);
   RunScript(
-      "generate -fflags +genpts -i in.m2v $A -t 2 -c:v copy mpeg2.ts; generate -i mpeg2.ts "
+      "generate -fflags +genpts -itsoffset 0.5 -i in.m2v $A -t 2 -c:v copy mpeg2.ts; generate -i "
+      "mpeg2.ts "
       "-fps_mode passthrough -an -bf 3 "
       "h264.mp4");
   const auto expect_captions = [&](std::initializer_list<std::string_view> names) {

@@ -26,6 +26,7 @@ class PictureGeometryTest : public MediaFixture {
   void ExpectEveryFieldInOrder(std::string_view name) {
     SCOPED_TRACE(name);
     EXPECT_NEAR(ToSeconds(BuildTitle({name}).value()->duration()), 0.4, 0.01);
+    EXPECT_LE(std::stoi(ProbeValues("v", "stream=level")[0]), 30);
     for (const char* position : {"32:20", "32:21"}) {
       const std::vector<int> lumas = ListLumas(position);
       ASSERT_EQ(lumas.size(), 20);
@@ -56,8 +57,12 @@ TEST_F(PictureGeometryTest, EachFieldBecomesAFrame) {
   RunScript(kMotionSource + R"(
       generate $MOTION -vf interlace=lowpass=0 -c:v mpeg2video -q:v 1 -flags +ilme+ildct -top 1 top.ts
       generate $MOTION -vf interlace=bff:lowpass=0 -flags +ildct -top 0 bottom.mp4
-      generate $MOTION -vf interlace=bff:lowpass=0 -c:v v210 container.mov)"s);
-  for (const char* name : {"top.ts", "bottom.mp4", "container.mov"}) ExpectEveryFieldInOrder(name);
+      generate $MOTION -vf interlace=bff:lowpass=0 -c:v v210 container.mov
+      generate $MOTION -vf interlace=bff:lowpass=0,setfield=tff -flags +ildct -top 1 mislabelled.mp4
+      generate $MOTION -vf fps=25,setfield=tff -flags +ildct -top 1 film.mp4)"s);
+  for (const char* name : {"top.ts", "bottom.mp4", "container.mov", "mislabelled.mp4"})
+    ExpectEveryFieldInOrder(name);
+  EXPECT_EQ(BuildTitle({"film.mp4"}).value()->frame_count(), 10);
 }
 
 TEST_F(PictureGeometryTest, WeavesHevcPicturesThatAreFields) {

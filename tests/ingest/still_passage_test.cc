@@ -40,6 +40,7 @@ TEST_F(StillPassageTest, ASeekToEachSecondOfAnEncodeLandsOnItsPicture) {
     GenerateSource(selection, "-bf 0");
     ExpectSeeksToLandInTime(*BuildTitle({"in.mkv"}).value(), 3);
     EXPECT_THAT(warnings_, testing::IsEmpty());
+    EXPECT_LE(std::stoi(ProbeValues("v", "stream=level")[0]), 30);
   }
 }
 
