@@ -135,9 +135,50 @@ TEST_F(ClientRelayCallTest, HedgesAPlayAtAnotherRelayAndCancelsTheLoser) {
   EXPECT_TRUE(GetLastAttempt().server.is_relay());
   EXPECT_NE(GetLastAttempt().server, calls.front().attempt.server);
   EXPECT_EQ(cancelled_call_count, 0);
-  SendReply(MakeLocatedAdmission());
+  StreamReply reply = MakeLocatedAdmission();
+  reply.relay_url = GetLastRelay();
+  SendReply(reply);
   EXPECT_EQ(cancelled_call_count, 2);
   EXPECT_EQ(media_offset, 0_B);
+}
+
+class HedgedFailoverTest : public ClientRelayCallTest {
+ protected:
+  // The hedge is answered first, and names the relay of the first attempt.
+  void SetUp() override {
+    StartRelayPlayback();
+    core.HandleMediaFailure(MediaFailure::kConnectionLost, now);
+    first_attempt = GetLastAttempt();
+    AdvanceToNextCall();
+    SendReply(location);
+    ASSERT_FALSE(media_offset);
+    ASSERT_LT(cancelled_call_count, calls.size());
+  }
+
+  const StreamReply location{.relay = "relay-1", .relay_url = "https://relay-1"};
+  CallAttempt first_attempt;
+};
+
+TEST_F(HedgedFailoverTest, UsesTheMediaOfTheFirstAttempt) {
+  core.HandleReply(first_attempt, location, now);
+  EXPECT_EQ(media_offset, kFrameSize * 40);
+}
+
+TEST_F(HedgedFailoverTest, FollowsTheRedirectIfTheFirstAttemptStaysSilent) {
+  EXPECT_THAT(preconnected_urls, ElementsAre("https://relay-1"));
+  AdvanceClock(kMaxQueueDelay);
+  EXPECT_EQ(media_offset, kFrameSize * 40);
+}
+
+TEST_F(HedgedFailoverTest, FollowsTheRedirectIfTheFirstAttemptFails) {
+  core.HandleCallFailure(first_attempt, "connection reset", now);
+  EXPECT_EQ(media_offset, kFrameSize * 40);
+}
+
+TEST_F(HedgedFailoverTest, ForgetsTheRedirectAtASeek) {
+  core.Seek(5s, now);
+  AdvanceClock(kMaxQueueDelay);
+  EXPECT_FALSE(media_offset);
 }
 
 TEST_F(ClientRelayCallTest, CallsAControllerAndRefreshesItsListIfNoRelayAnswers) {

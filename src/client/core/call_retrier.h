@@ -31,6 +31,7 @@ class CallRetrier {
   bool IsCurrent(const CallAttempt& attempt) const {
     return kind_ && attempt.sequence == sequence_;
   }
+  bool IsPending(const CallServer& server) const;
   // These require IsCurrent(attempt). `problem` is kNotLeader for an attempt without a reply.
   void FailAttempt(const CallAttempt& attempt, const Problem& problem, Instant now);
   void CompleteCall(const CallAttempt& attempt, Instant now);
@@ -59,7 +60,6 @@ class CallRetrier {
     Instant deadline;
   };
 
-  bool IsPending(const CallServer& server) const;
   std::optional<CallServer> ChooseServer();
   void ScheduleHedge(Instant now);
 

@@ -130,7 +130,28 @@ void ClientCore::Stop(Instant now) {
 void ClientCore::HandleReply(const CallAttempt& attempt, const StreamReply& reply, Instant now) {
   AdvancePlayout(now);
   if (!retrier_.IsCurrent(attempt)) return;
-  if (reply.problem) return HandleProblem(attempt, *reply.problem, now);
+  if (reply.problem) {
+    return deferred_reply_ ? ApplyDeferredReply(now) : HandleProblem(attempt, *reply.problem, now);
+  }
+  if (deferred_reply_ || !NamesPendingRelay(attempt, reply)) return ApplyReply(attempt, reply, now);
+  deferred_reply_ = std::make_unique<DeferredReply>(
+      DeferredReply{attempt, reply, now + timeouts_.GetRedirectDelay()});
+  retrier_.CancelRetry();
+  effects_.PreconnectToRelay(reply.relay_url);
+}
+
+bool ClientCore::NamesPendingRelay(const CallAttempt& attempt, const StreamReply& reply) const {
+  return (reply.is_located || phase_ == Phase::kLocating) && RequestsMedia(*retrier_.kind()) &&
+         !reply.relay_url.empty() && reply.relay_url != attempt.server.relay_url &&
+         retrier_.IsPending({.relay_url = reply.relay_url});
+}
+
+void ClientCore::ApplyDeferredReply(Instant now) {
+  const std::unique_ptr<DeferredReply> deferred = std::move(deferred_reply_);
+  ApplyReply(deferred->attempt, deferred->reply, now);
+}
+
+void ClientCore::ApplyReply(const CallAttempt& attempt, const StreamReply& reply, Instant now) {
   CompleteCall(attempt, now);
   if (phase_ == Phase::kReleasing) return EnterPhase(Phase::kFinished, now);
   if (phase_ == Phase::kReceiving) return HandleSilenceReply(reply, now);
@@ -189,7 +210,7 @@ void ClientCore::HandleProblem(const CallAttempt& attempt, const Problem& proble
   if (problem.reason == ProblemReason::kSuspended) {
     if (!std::exchange(is_suspended_, true)) ReportEvent(kSuspended, now);
     has_relay_failed_ = false;
-    effects_.CancelMediaAttempts();
+    CancelAttempts();
     if (relay_heartbeat_time_) relay_heartbeat_time_ = now + kRelayHeartbeatInterval;
     return retrier_.RepeatCall(attempt, problem, now);
   }
@@ -343,6 +364,7 @@ void ClientCore::PreconnectToRelay(const std::string& relay_url) {
 
 void ClientCore::HandleTimer(Instant now) {
   AdvancePlayout(now);
+  if (deferred_reply_ && now >= deferred_reply_->deadline) ApplyDeferredReply(now);
   if (has_connection() && now >= silence_deadline_) {
     HandleMediaFailure(MediaFailure::kConnectionLost, now);
   } else if (now >= silence_query_time_) {
@@ -364,7 +386,8 @@ void ClientCore::HandleTimer(Instant now) {
 Instant ClientCore::GetNextDeadline() const {
   const Instant silence_deadline = has_connection() ? silence_deadline_ : Instant::max();
   return std::min({silence_deadline, silence_query_time_, playout_.GetNextDeadline(),
-                   retrier_.next_attempt_time(), relay_heartbeat_time_.value_or(Instant::max())});
+                   retrier_.next_attempt_time(), relay_heartbeat_time_.value_or(Instant::max()),
+                   deferred_reply_ ? deferred_reply_->deadline : Instant::max()});
 }
 
 Bytes ClientCore::GetFreeSpace() const {
@@ -393,14 +416,14 @@ void ClientCore::BeginCall(StreamCallKind kind, Instant now, Duration delay) {
   call_report_.reset();
   const bool is_answer_due = now + 2 * kLongPollDuration > queue_deadline_;
   const Duration poll_duration = is_answer_due ? kFinalLongPollDuration : kLongPollDuration;
-  effects_.CancelMediaAttempts();
+  CancelAttempts();
   retrier_.BeginCall(kind, ChooseRoute(kind), now + delay,
                      kind == StreamCallKind::kGet ? poll_duration : 0s);
   SendDueAttempt(now);
 }
 
 void ClientCore::CompleteCall(const CallAttempt& attempt, Instant now) {
-  effects_.CancelMediaAttempts();
+  CancelAttempts();
   retrier_.CompleteCall(attempt, now);
   if (relay_heartbeat_time_) relay_heartbeat_time_ = now + kRelayHeartbeatInterval;
   if ((!attempt.server.is_relay() || servers_.is_relay_list_stale) && now >= relay_refresh_time_ &&
@@ -410,8 +433,13 @@ void ClientCore::CompleteCall(const CallAttempt& attempt, Instant now) {
   }
 }
 
-void ClientCore::CancelCall() {
+void ClientCore::CancelAttempts() {
   effects_.CancelMediaAttempts();
+  deferred_reply_.reset();
+}
+
+void ClientCore::CancelCall() {
+  CancelAttempts();
   retrier_.CancelCall();
 }
 

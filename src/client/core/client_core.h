@@ -1,6 +1,7 @@
 #pragma once
 
 #include <algorithm>
+#include <memory>
 #include <optional>
 #include <span>
 
@@ -81,17 +82,28 @@ class ClientCore final : private PlayoutListener {
     kFinished,
   };
 
+  // A reply that names a relay whose own response to the call may be about to bring the media.
+  struct DeferredReply {
+    CallAttempt attempt;
+    StreamReply reply;
+    Instant deadline;
+  };
+
   void HandlePlayoutEvent(ClientEventKind kind, Instant time) override;
   void ReportEvent(ClientEventKind kind, Instant time, const Problem* problem = nullptr);
 
   void BeginCall(StreamCallKind kind, Instant now, Duration delay = {});
   void CompleteCall(const CallAttempt& attempt, Instant now);
+  void CancelAttempts();
   void CancelCall();
   CallRoute ChooseRoute(StreamCallKind kind) const;
   void SendDueAttempt(Instant now);
   bool RequestsMedia(StreamCallKind kind) const;
   StreamCall BuildCall(const CallAttempt& attempt) const;
 
+  bool NamesPendingRelay(const CallAttempt& attempt, const StreamReply& reply) const;
+  void ApplyDeferredReply(Instant now);
+  void ApplyReply(const CallAttempt& attempt, const StreamReply& reply, Instant now);
   void HandleDecision(Instant now);
   void HandleProblem(const CallAttempt& attempt, const Problem& problem, Instant now);
   bool HasCallExpired(StreamCallKind kind, Instant now) const;
@@ -140,6 +152,7 @@ class ClientCore final : private PlayoutListener {
   Instant relay_refresh_time_ = Instant::min();  // No list of relays is requested before it.
   ClientTimeouts timeouts_;
   CallRetrier retrier_;
+  std::unique_ptr<DeferredReply> deferred_reply_;  // Of the current call.
   StreamCall request_;
   std::optional<StreamReply> stream_;
   Instant queue_deadline_;

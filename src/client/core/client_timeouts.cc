@@ -52,6 +52,10 @@ Duration ClientTimeouts::GetConnectHedgeDelay() const {
   return std::max(kMaxAcceptTime, (kHandshakeRoundTripCount + 1) * GetRoundTrip());
 }
 
+Duration ClientTimeouts::GetRedirectDelay() const {
+  return kHandshakeRoundTripCount * GetRoundTrip() + kMaxQueueDelay;
+}
+
 Duration ClientTimeouts::GetReturnTimeout() const {
   return kMaxReturnDelay + kHandshakeRoundTripCount * GetRoundTrip();
 }

@@ -18,6 +18,9 @@ class ClientTimeouts {
   Duration GetCallHedgeDelay(StreamCallKind kind, bool is_at_relay) const;
   // From one TCP handshake until another races it.
   Duration GetConnectHedgeDelay() const;
+  // From a redirect to a relay at which an attempt is pending, until the client follows it. The
+  // handshakes of a new connection take as long, and run meanwhile.
+  Duration GetRedirectDelay() const;
   // From a redirect to the relay's response, if the redirect returns to a relay that was silent.
   Duration GetReturnTimeout() const;
   // The longest time from a media request to its response with which a clock is set as of the

@@ -155,7 +155,8 @@ void StreamClient::HandleResponse(const CallAttempt& attempt,
   Result<ApiReply> reply = response ? DecodeStreamReply(*response) : response.error();
   if (!reply) return core_.HandleCallFailure(attempt, reply.error().message, ReadClock());
   if (!reply->public_id.empty()) credentials_.public_id = std::move(reply->public_id);
-  location_ = std::move(reply->location);
+  // The core may still follow an earlier reply to its call.
+  if (core_.AwaitsReply(attempt) && !reply->stream.problem) location_ = std::move(reply->location);
   if (media_location_.empty()) media_location_ = std::move(reply->heartbeat_url);
   core_.HandleReply(attempt, reply->stream, ReadClock());
 

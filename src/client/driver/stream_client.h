@@ -133,7 +133,7 @@ class StreamClient final : public std::enable_shared_from_this<StreamClient>,
   std::vector<PendingRelayCall> relay_calls_;
   std::vector<std::shared_ptr<RelayConnector>> idle_connections_;  // To relays; oldest first.
   std::optional<MediaConnection> reply_media_;  // Of the reply that the core is handling.
-  std::string location_;                        // Of the last reply.
+  std::string location_;                        // Of the last successful reply to a current call.
   std::string media_location_;                  // Of the last OpenMedia, or else the heartbeat_url.
 };
 
