@@ -185,7 +185,6 @@ bool OriginFetcher::CanBeginRead(RelayStream& stream) const {
   const auto pending_count = static_cast<int64_t>(stream.window().pending_read_count());
   if (pending_count == 0) return true;
   if (pending_count >= kMaxPendingReadCount) return false;
-  if (stream.window().GetRequestedOffset() < stream.plan().burst_end_offset) return true;
   const TransferSchedule& schedule = stream.plan().fetch_schedule;
   const Duration read_time = GetMaxReadTime(stream.origins().current());
   const Duration end_clock = schedule.GetTime(stream.window().fetched_offset()) + read_time;

@@ -80,7 +80,6 @@ class OriginFetcher {
   // How long a read takes at most, unless it waits behind other reads.
   Duration GetMaxReadTime(const std::string& origin) const;
   // Whether the stream has fewer pending reads than its rate and its origin's round trip need.
-  // A start burst is reserved as a whole, so none of its reads waits for an earlier one.
   bool CanBeginRead(RelayStream& stream) const;
   // The deadline of the stream's read at `offset`. On a congested path, a cache fill yields to
   // viewers until a stream is about to send its next bytes.
