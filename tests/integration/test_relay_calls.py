@@ -9,6 +9,7 @@ import pytest
 
 from api_support import CATALOG, PLAY, get_reason, get_status
 from harness import send_request, wait_until
+from media_support import generate_clip
 
 
 def list_relays(cluster, query=""):
@@ -69,6 +70,18 @@ def test_relay_answers_viewer_requests_as_a_controller_does(start_relays):
 
     redirect = send_request("GET", relay_url + "/v1/titles/title-0/stream.ts")
     assert redirect.status == 302 and "wavelength_stream" in redirect.headers["Set-Cookie"]
+
+
+def test_relay_redirects_a_request_with_a_large_reply_to_a_controller(start_relays, tmp_path):
+    cluster = start_relays()
+    subtitles = tmp_path / "film.en.vtt"
+    subtitles.write_text("WEBVTT\n" + f"\n00:00.000 --> 00:01.000\n{'word' * 50}\n" * 6000)
+    cluster.run_command("ingest", generate_clip(tmp_path / "film.mp4", 1),
+                        "--work-directory", tmp_path / "work")
+    relay_url = wait_for_relays(cluster)["relay-0"]
+    redirect = send_request("GET", relay_url + "/v1/titles/film/subtitles/en.vtt")
+    assert redirect.status == 307
+    assert send_request("GET", redirect.headers["Location"]).body == subtitles.read_bytes()
 
 
 def test_relay_serves_no_operator_request(start_relays):

@@ -43,7 +43,8 @@ class RunningController final : public ControllerServer {
     const NodeCredentials& credentials = inputs_.credentials;
     const int thread_count = ChooseViewerThreadCount();
     const HttpRouter router = MakeRouter();
-    call_server_ = std::make_unique<RelayedCallServer>(router, (thread_count + 1) / 2, relays_);
+    call_server_ = std::make_unique<RelayedCallServer>(router, config_.GetPublicUrl(self_),
+                                                       (thread_count + 1) / 2, relays_);
     const auto serve_node = [this](StreamSocket socket, const AuthenticatedPeer& peer) {
       return core_.ServeNode(std::move(socket), NodeAuthorizer(peer, self_.shard, settings_),
                              *call_server_);

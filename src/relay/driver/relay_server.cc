@@ -29,6 +29,13 @@ constexpr CounterMetric kCounterMetrics[] = {
      "Times that a stream changed to its other origin"},
 };
 
+// The leader can hold a stock player's locate for a minute, which must not displace a failover.
+CallClass ClassifyCall(const ViewerRoute& route, const HttpRequest& request) {
+  const bool is_locate = route.call_class == CallClass::kStream && route.method == "GET";
+  return is_locate && !FindQueryParameter(request.target, "playing") ? CallClass::kLongPoll
+                                                                     : route.call_class;
+}
+
 }  // namespace
 
 Result<std::unique_ptr<RelayServer>> RelayServer::Start(const ClusterConfig& cluster,
@@ -144,7 +151,7 @@ HttpResponse RelayServer::HandleMediaRequest(ServerRequest& request) {
 
 Task<HttpResponse> RelayServer::HandleViewerCall(const ViewerRoute& route, ServerRequest& request) {
   const Instant start_time = ReadClock();
-  HttpResponse reply = co_await gateway_->ForwardCall(route.call_class, request);
+  HttpResponse reply = co_await gateway_->ForwardCall(ClassifyCall(route, request), request);
   if (!route.accepts_with_media || FindQueryParameter(request.target, kWithMediaParameter) != "1" ||
       request.method == "HEAD" || request.HasStartedResponse() || EvaluatePreconditions(request)) {
     co_return reply;

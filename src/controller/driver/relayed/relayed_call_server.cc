@@ -12,9 +12,14 @@
 namespace wavelength {
 namespace {
 
+// With a relay's window of 16 catalog requests, this keeps a failover's reply from waiting behind
+// more than 130 ms of data at 1 Gb/s, and the connection's queue far below its limit.
+constexpr size_t kMaxResponseBodySize = size_t{1} << 20;
+
 // One connection of a relay. Used only on its loop's thread.
 struct Session {
   const HttpRouter& router;
+  const std::string& public_url;
   const pb::NodeHello relay;
   const std::shared_ptr<RpcConnection> connection;
   PeerClock clock;
@@ -88,6 +93,10 @@ Task<> HandleCall(std::shared_ptr<Session> session, pb::RelayedCall call, Instan
   RelayedRequest request(*session, std::move(call));
   HttpResponse response = co_await CallHandler(session->router, request);
   if (session->awaited_ids.erase(id) == 0) co_return;
+  if (response.body.size() > kMaxResponseBodySize) {
+    response = MakeEmptyResponse(307);
+    response.headers.Add("Location", session->public_url + request.target);
+  }
   session->connection->Send(EncodeRelayedResponse(id, std::move(response)).SerializeAsString());
 }
 
@@ -123,8 +132,9 @@ class SessionHandle {
 
 }  // namespace
 
-RelayedCallServer::RelayedCallServer(HttpRouter router, int thread_count, RelayDirectory& directory)
-    : router_(std::move(router)), directory_(directory) {
+RelayedCallServer::RelayedCallServer(HttpRouter router, std::string public_url, int thread_count,
+                                     RelayDirectory& directory)
+    : router_(std::move(router)), public_url_(std::move(public_url)), directory_(directory) {
   for (int index = 0; index < thread_count; ++index) loops_.emplace_back("calls");
 }
 
@@ -135,7 +145,8 @@ RelayedCallServer::~RelayedCallServer() {
 RpcConnection::MessageHandler RelayedCallServer::OpenSession(
     const pb::NodeHello& hello, std::shared_ptr<RpcConnection> connection) {
   connection->Send(pb::RelayedResponse().SerializeAsString());
-  auto session = std::make_shared<Session>(Session{router_, hello, std::move(connection)});
+  auto session =
+      std::make_shared<Session>(Session{router_, public_url_, hello, std::move(connection)});
   const EventLoop& loop = loops_[session_count_++ % loops_.size()];
   return std::bind_front(
       &SessionHandle::HandleMessage,

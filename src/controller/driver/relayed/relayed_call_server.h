@@ -15,8 +15,10 @@ namespace wavelength {
 // that server's load does not delay these requests. Thread-safe.
 class RelayedCallServer {
  public:
-  // Serves the routes of `router` that kViewerRoutes lists. `directory` must outlive it.
-  RelayedCallServer(HttpRouter router, int thread_count, RelayDirectory& directory);
+  // Serves the routes of `router` that kViewerRoutes lists. A large response is replaced by a
+  // redirect to this controller's `public_url`. `directory` must outlive it.
+  RelayedCallServer(HttpRouter router, std::string public_url, int thread_count,
+                    RelayDirectory& directory);
   ~RelayedCallServer();
 
   // Accepts the connection of the authenticated relay `hello`, and returns the handler of its
@@ -26,6 +28,7 @@ class RelayedCallServer {
 
  private:
   const HttpRouter router_;
+  const std::string public_url_;
   RelayDirectory& directory_;
   std::atomic<size_t> session_count_ = 0;
   std::deque<EventLoop> loops_;
