@@ -83,9 +83,10 @@ class FakeController {
 
   Task<> ServeConnection(StreamSocket socket, AuthenticatedPeer /*peer*/) {
     const auto connection = std::make_shared<RpcConnection>();
-    const RpcConnection::MessageHandler handler = [&](std::string_view bytes) {
+    const RpcConnection::MessageHandler handler = [&](std::string_view bytes) -> Status {
       pb::NodeMessage message;
       WL_CHECK(message.ParseFromString(std::string(bytes)));
+      if (message.opens_call_connection()) return MakeInvalidArgument("calls are not served");
       const std::lock_guard lock(mutex_);
       if (message.has_hello() && message.hello().role() == pb::ROLE_RELAY) {
         relay_ = connection;
