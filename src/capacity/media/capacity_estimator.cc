@@ -19,6 +19,11 @@ constexpr Duration kProofLifetime = 3 * kBatchCycle;
 // An offer ends with its proof, or else after this time, which leaves the rest of the cycle to the
 // queue that it may have caused.
 constexpr Duration kMaxOfferTime = kBatchCycle - 2 * kSlotTime;
+// The slots of a test arrive within this time of its end, so the next cycle but one evaluates it.
+constexpr Duration kTestReportTime = kBatchCycle / 2;
+// The limit of a healthy undeclared link never rises. While it constrains nothing, its tests take
+// under 0.5% of the link.
+constexpr Duration kUnusedLimitTestInterval = 1min;
 // An offer exceeds its target by the bucket time and the unevenness of a short window.
 constexpr double kOfferRatio = 1.1;
 
@@ -90,20 +95,31 @@ void CapacityEstimator::SetDemand(Rate demand, Instant now) {
 }
 
 void CapacityEstimator::StartOffer(Instant now, bool is_immediate) {
+  // No pacer keeps a shared link busy, so only a short queue does.
+  const Rate max_rate = kind_ == LinkKind::kNode ? limit_ : limit_.ScaleBy((1 + kOfferRatio) / 2);
   offer_target_ = target_;
-  offer_ = {now, now + kMaxOfferTime, std::min(target_.ScaleBy(kOfferRatio), limit_), is_immediate};
+  offer_ = {now, now + kMaxOfferTime, std::min(target_.ScaleBy(kOfferRatio), max_rate),
+            is_immediate};
+}
+
+void CapacityEstimator::EndTest(Instant now) {
+  const Rate limit = recovery_.EndTest(limit_, *std::exchange(test_proof_, std::nullopt), now);
+  // The link may now be faster than its nodes. If it is not, a batch finds its new limit.
+  limit_ = kind_ == LinkKind::kUndeclared && limit > limit_ ? max_rate_ : limit;
+  UpdateTarget();
 }
 
 void CapacityEstimator::StartCycle(Instant now) {
-  if (const std::optional<Rate> proof = std::exchange(test_proof_, std::nullopt)) {
-    limit_ = recovery_.EndTest(limit_, *proof, now);
-    UpdateTarget();
-  }
-  if (is_measuring_drop()) return;
-  if (const std::optional<Rate> rate = recovery_.StartTest(limit_, now)) {
-    offer_ = {now, now + kMaxOfferTime, *rate};
-    test_proof_ = Rate();
-    return;
+  if (test_proof_ && now >= offer_.end_time + kTestReportTime) EndTest(now);
+  if (is_measuring_drop() || test_proof_) return;
+  const bool is_limit_unused = kind_ == LinkKind::kUndeclared && target_ < limit_ / 2;
+  if (!is_limit_unused || test_time_ < now - kUnusedLimitTestInterval) {
+    if (const std::optional<Rate> rate = recovery_.StartTest(limit_, now)) {
+      offer_ = {now, now + kMaxOfferTime, *rate};
+      test_time_ = now;
+      test_proof_ = Rate();
+      return;
+    }
   }
   const bool may_skip =
       kind_ == LinkKind::kNode || demands_.back().rate < limit_.ScaleBy(kIdleDemandFraction);
@@ -116,7 +132,7 @@ void CapacityEstimator::AddSlot(const LinkSlot& slot) {
   history_.AddSlot(slot);
   // The relays' own queues lie behind a shared link, and can release bytes faster than it delivers.
   // If it has a queue too, it may be slower than it seems, unless it seems as fast as expected.
-  const Rate trusted_rate = kind_ == LinkKind::kShared ? GetUsableLimit() : Rate();
+  const Rate trusted_rate = kind_ != LinkKind::kNode ? GetUsableLimit() : Rate();
   const SlotHistory::Window window = history_.FindBestWindow(kMinProofTime, trusted_rate);
   proofs_.push_back({window.start_time + kProofLifetime, window.rate});
   if (test_proof_) {

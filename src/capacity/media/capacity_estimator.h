@@ -19,7 +19,11 @@ struct LinkOffer {
   bool operator==(const LinkOffer&) const = default;
 };
 
-enum class LinkKind { kNode, kShared };
+enum class LinkKind {
+  kNode,
+  kDeclared,    // A shared link with a configured rate.
+  kUndeclared,  // A shared link without one.
+};
 
 // The capacity of one link, which is a node's or a shared one. Rates are goodput.
 //
@@ -63,6 +67,7 @@ class CapacityEstimator {
   Rate GetUsableLimit() const;
   Rate FindProvenRate(Instant time) const;  // By the proofs that are valid at `time`.
   std::optional<Rate> GetMeasuringRate() const;
+  void EndTest(Instant now);
   void UpdateTarget();
   void StartOffer(Instant now, bool is_immediate);
 
@@ -79,8 +84,9 @@ class CapacityEstimator {
   Instant measurement_start_time_;
   LimitRecovery recovery_;
   LinkOffer offer_;
-  Rate offer_target_;               // The target_ for which offer_ was started.
-  std::optional<Rate> test_proof_;  // While offer_ tests a higher limit.
+  Rate offer_target_;                   // The target_ for which offer_ was started.
+  Instant test_time_ = Instant::min();  // When the last test began.
+  std::optional<Rate> test_proof_;      // While offer_ tests a higher limit.
 };
 
 }  // namespace wavelength

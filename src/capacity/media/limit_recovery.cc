@@ -9,9 +9,9 @@ namespace wavelength {
 namespace {
 
 // A test that fails queues 15% of a batch, which is under 30 ms, and the next one follows after
-// three cycles without a queue.
+// three cycles without a queue, of which one has passed when the test is evaluated.
 constexpr double kFirstTestRatio = 1.15;
-constexpr Duration kTestInterval = 3 * kBatchCycle - kSlotTime;
+constexpr Duration kTestInterval = 2 * kBatchCycle - kSlotTime;
 // A link that has recovered from a 90% drop reaches its rate in six tests, within the hold-down.
 constexpr double kNextTestRatio = 1.5;
 // Twice the usual error of a limit, so that a test does not pass by that error.
@@ -23,7 +23,7 @@ void LimitRecovery::HandleDrop(Rate limit, Instant now) {
   hold_down_ = ChooseHoldDown(limit, max_rate_, increase_time_, now);
   first_pass_time_.reset();
   // The backlog of the drop drains first.
-  next_test_time_ = now + 2 * kTestInterval;
+  next_test_time_ = now + 3 * kTestInterval;
 }
 
 std::optional<Rate> LimitRecovery::StartTest(Rate limit, Instant now) {

@@ -18,6 +18,9 @@ constexpr Duration kReportTimeout = 600ms;
 constexpr int64_t kMaxSlotDistance = 10s / kSlotTime;
 // The longest step interval is four cycles, so their mean includes every stream.
 constexpr int kMediaAveragingSlotCount = 4 * kSlotsPerCycle;
+// A link counts as full within the three slots in which its queue raises the suspicion of another.
+constexpr int kRecentSlotCount = 2;
+constexpr double kMinFullFraction = 0.85;
 // A batch that must prove the whole limit exceeds it by the unevenness of its relays' steps. Any
 // other stays that far below the limit, and so causes no queue.
 constexpr double kBatchUnevenness = 0.1;
@@ -32,8 +35,10 @@ SharedLinkSet::SharedLinkSet(const NetworkLayout& layout)
 size_t SharedLinkSet::AddLink(const PathSet& paths, std::optional<Rate> configured_rate) {
   const Rate max_rate = configured_rate.value_or(layout_.ComputeMaxRate(paths));
   widest_first_.push_back(links_.size());
-  links_.push_back(
-      {paths, configured_rate.has_value(), {LinkKind::kShared, max_rate, layout_.byte_scale}});
+  links_.push_back({paths,
+                    configured_rate.has_value(),
+                    {configured_rate ? LinkKind::kDeclared : LinkKind::kUndeclared, max_rate,
+                     layout_.byte_scale}});
   std::ranges::stable_sort(widest_first_, std::greater(),
                            [&](size_t index) { return links_[index].paths.size(); });
   return links_.size() - 1;
@@ -105,38 +110,53 @@ void SharedLinkSet::Advance(Instant now) {
   for (Link& link : links_) link.estimator.ExpireProofs(now);
 }
 
+LinkSlot SharedLinkSet::SumPaths(const Link& link, const PendingSlot& slot,
+                                 const PathGrid<int>& full_counts) const {
+  LinkSlot sum{.end_time = slot.end_time, .duration = kSlotTime};
+  link.paths.VisitPaths([&](PathIndex path) {
+    const PathSlot& entry = slot.paths[path];
+    sum.delivered += entry.media + entry.padding;
+    std::optional<Duration> delay = entry.queue_delay;
+    // The queue of another link that is full says nothing of this one.
+    if (full_counts[path] > (link.is_full ? 1 : 0) && delay >= kMinQueueDelay) delay.reset();
+    // Without an origin's bytes, the sum is only a lower bound, and so must not become a limit.
+    if (!slot.has_report[path.origin] && IsReporting(path.origin, slot.end_time)) delay = 0us;
+    if (delay) sum.queue_delay = std::min(*delay, sum.queue_delay.value_or(*delay));
+  });
+  return sum;
+}
+
 void SharedLinkSet::EvaluateSlot(PendingSlot& slot) {
-  const Instant end_time = slot.end_time;
   media_rates_.all_paths().VisitPaths([&](PathIndex path) {
     Rate& rate = media_rates_[path];
     rate += (slot.paths[path].media / kSlotTime - rate) / kMediaAveragingSlotCount;
   });
+  PathGrid<int> full_counts(layout_.origins.size(), layout_.regions.size());
+  for (const Link& link : links_) {
+    if (link.is_full) link.paths.VisitPaths([&](PathIndex path) { ++full_counts[path]; });
+  }
   for (const size_t index : widest_first_) {
     Link& link = links_[index];
-    Bytes padding;
-    LinkSlot sum{.end_time = end_time, .duration = kSlotTime};
-    link.paths.VisitPaths([&](PathIndex path) {
-      const PathSlot& entry = slot.paths[path];
-      padding += entry.padding;
-      sum.delivered += entry.media + entry.padding;
-      // Without an origin's bytes, the sum is only a lower bound, and so must not become a limit.
-      const bool is_missing = !slot.has_report[path.origin] && IsReporting(path.origin, end_time);
-      const std::optional<Duration> delay = is_missing ? 0us : entry.queue_delay;
-      if (delay) sum.queue_delay = std::min(*delay, sum.queue_delay.value_or(*delay));
-    });
-    link.estimator.AddSlot(sum);
+    const LinkSlot sum = SumPaths(link, slot, full_counts);
+    CapacityEstimator& estimator = link.estimator;
+    estimator.AddSlot(sum);
     spdlog::trace(
-        "link{} slot: time_us {} duration_us {} media {} padding {} submitted 0 delay_us {} "
-        "target_bps {} measured_bps {} limit_bps {} measuring {:d}",
-        index, end_time.time_since_epoch().count(), kSlotTime.count(),
-        (sum.delivered - padding).count(), padding.count(), sum.queue_delay.value_or(-1us).count(),
-        link.estimator.target().count(), link.estimator.measured().count(),
-        link.estimator.limit().count(), link.estimator.is_measuring_drop());
+        "link {} slot: time_us {} delivered {} delay_us {} target_bps {} measured_bps {} "
+        "limit_bps {} measuring {:d}",
+        index, sum.end_time.time_since_epoch().count(), sum.delivered.count(),
+        sum.queue_delay.value_or(-1us).count(), estimator.target().count(),
+        estimator.measured().count(), estimator.limit().count(), estimator.is_measuring_drop());
+    link.recent_rate += (sum.delivered / kSlotTime - link.recent_rate) / kRecentSlotCount;
+    const bool has_queue = sum.queue_delay ? *sum.queue_delay >= kMinQueueDelay : link.is_full;
+    link.is_full = has_queue && link.recent_rate >= estimator.limit().ScaleBy(kMinFullFraction);
+
+    // The narrower links get only the delay that this one does not explain.
     if (sum.queue_delay) link.lasting_delay.AddSlot(*sum.queue_delay);
     const Duration known_delay = link.lasting_delay.GetDelay();
-    if (known_delay < kMinQueueDelay) continue;
+    if (known_delay < kMinQueueDelay && !estimator.is_measuring_drop()) continue;
     link.paths.VisitPaths([&](PathIndex path) {
       std::optional<Duration>& delay = slot.paths[path].queue_delay;
+      if (estimator.is_measuring_drop()) delay.reset();
       if (delay) delay = SubtractKnownDelay(*delay, known_delay);
     });
   }

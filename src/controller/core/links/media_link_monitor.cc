@@ -28,22 +28,70 @@ void MediaLinkMonitor::CreateLinks() {
   links_.emplace(writer_.layout());
   table_indexes_.clear();
   for (const NetworkLayout::Link& link : writer_.layout().links) {
-    const SharedLinkIndex table_index = *table_.FindLink(link.name);
-    pb::SharedLinkRecord record = table_[table_index].record;
-    if (!link.is_distinct) {
-      record.clear_capacity();
-      record.clear_probed_limit_bps();
-      writer_.PutRecord(record);
-      continue;
-    }
-    CapacityEstimator& estimator = links_->GetEstimator(links_->AddLink(link.paths, link.rate));
-    if (record.probed_limit_bps() != 0)
-      estimator.RestoreLimit(AddSlack(Rate(record.probed_limit_bps())), context_.now);
-    table_indexes_.push_back(table_index);
+    if (link.is_distinct) AddLink(link.paths, link.rate, table_.FindLink(link.name));
   }
+  configured_count_ = links_->link_count();
+  AddCandidateLinks();
+  RemoveUnmeasuredLimits();
   offers_.assign(table_indexes_.size(), std::nullopt);
   next_demand_time_ = context_.now;
   PublishCapacities();
+}
+
+void MediaLinkMonitor::AddLink(const PathSet& paths, std::optional<Rate> rate,
+                               std::optional<SharedLinkIndex> table_index) {
+  CapacityEstimator& estimator = links_->GetEstimator(links_->AddLink(paths, rate));
+  table_indexes_.push_back(table_index);
+  const Rate logged_limit(table_index ? table_[*table_index].record.probed_limit_bps() : 0);
+  if (logged_limit > Rate()) estimator.RestoreLimit(AddSlack(logged_limit), context_.now);
+}
+
+void MediaLinkMonitor::AddCandidateLinks() {
+  const NetworkLayout& layout = writer_.layout();
+  std::map<std::string, std::vector<size_t>> origins_by_site;
+  for (size_t origin = 0; origin < layout.origins.size(); ++origin)
+    origins_by_site[layout.origins[origin].site].push_back(origin);
+  for (const auto& [site, origins] : origins_by_site) {
+    for (size_t region = 0; region < layout.regions.size(); ++region) {
+      const PathSet paths{origins, {region}};
+      if (layout.regions[region].shard != context_.options.shard ||
+          std::ranges::count(layout.links, paths, &NetworkLayout::Link::paths) > 0) {
+        continue;
+      }
+      AddLink(paths, std::nullopt, table_.FindLink(MakeInferredRecord(paths).name()));
+    }
+  }
+}
+
+pb::SharedLinkRecord MediaLinkMonitor::MakeInferredRecord(const PathSet& paths) const {
+  pb::SharedLinkRecord record;
+  record.set_kind(pb::SharedLinkRecord::INFERRED);
+  SetLinkMembers(writer_.layout(), paths, record);
+  record.set_name(FormatInferredLinkName(record));
+  writer_.UpdateShare(record);
+  return record;
+}
+
+void MediaLinkMonitor::RemoveUnmeasuredLimits() {
+  for (SharedLinkIndex index = 0; index < table_.size(); ++index) {
+    if (std::ranges::count(table_indexes_, std::optional(index)) == 0) RemoveCapacity(index);
+  }
+  for (NodeIndex node = 0; node < context_.nodes.size(); ++node) {
+    if (context_.nodes[node].record.egress_delivery_limit_bps() != 0)
+      sessions_.SetDeliveryLimit({node, ResourceKind::kEgress}, Rate());
+    if (context_.nodes[node].record.ingress_delivery_limit_bps() != 0)
+      sessions_.SetDeliveryLimit({node, ResourceKind::kIngress}, Rate());
+  }
+}
+
+void MediaLinkMonitor::RemoveCapacity(SharedLinkIndex index) {
+  if (!table_[index].record.has_capacity()) return;
+  pb::SharedLinkRecord record = table_[index].record;
+  record.clear_capacity();
+  record.clear_probed_limit_bps();
+  record.clear_delivery_limit_bps();
+  record.clear_is_suspected();
+  writer_.PutRecord(record);
 }
 
 void MediaLinkMonitor::HandleMessage(NodeIndex node, const pb::NodeMessage& message) {
@@ -63,8 +111,9 @@ void MediaLinkMonitor::RunTimers() {
   if (context_.now >= next_demand_time_) UpdateDemands();
   const int64_t cycle = context_.ledger_time() / kBatchCycle;
   if (std::exchange(cycle_, cycle) != cycle) {
-    for (size_t index = 0; index < links_->link_count(); ++index)
-      links_->GetEstimator(index).StartCycle(context_.now);
+    for (size_t index = 0; index < links_->link_count(); ++index) {
+      if (IsActive(index)) links_->GetEstimator(index).StartCycle(context_.now);
+    }
     SpreadBatches();
   }
   SendOffers();
@@ -74,7 +123,8 @@ void MediaLinkMonitor::RunTimers() {
 void MediaLinkMonitor::UpdateDemands() {
   next_demand_time_ = context_.now + kDemandInterval;
   for (size_t index = 0; index < links_->link_count(); ++index) {
-    const SharedLinkIndex table_index = table_indexes_[index];
+    if (!IsActive(index) || !table_indexes_[index]) continue;
+    const SharedLinkIndex table_index = *table_indexes_[index];
     const ResourceId link = ResourceId::ForSharedLink(table_index);
     const Rate demand = context_.planner.GetDemand(link, context_.ledger_time());
     table_.SetDemand(table_index, demand);
@@ -133,13 +183,19 @@ void MediaLinkMonitor::SpreadBatches() {
 
 void MediaLinkMonitor::PublishCapacities() {
   for (size_t index = 0; index < links_->link_count(); ++index) {
+    std::optional<SharedLinkIndex>& table_index = table_indexes_[index];
+    if (!IsActive(index)) {
+      if (table_index) RemoveCapacity(*table_index);
+      continue;
+    }
+    if (!table_index) table_index = writer_.PutRecord(MakeInferredRecord(links_->GetPaths(index)));
     const CapacityEstimator& estimator = links_->GetEstimator(index);
     pb::LinkCapacity capacity = estimator.GetCapacity();
     capacity.clear_queue_delay_us();  // It would change the record in every slot.
     const int64_t probed_limit_bps = links_->HasLimit(index) ? capacity.limit_bps() : 0;
     if (probed_limit_bps == 0) capacity.set_limit_bps(capacity.limit_bps() * kUnknownLimitFactor);
     if (!links_->IsDeclared(index)) capacity.clear_nominal_bps();
-    const pb::SharedLinkRecord& current = table_[table_indexes_[index]].record;
+    const pb::SharedLinkRecord& current = table_[*table_index].record;
     if (current.probed_limit_bps() == probed_limit_bps && current.delivery_limit_bps() == 0 &&
         current.capacity().SerializeAsString() == capacity.SerializeAsString()) {
       continue;

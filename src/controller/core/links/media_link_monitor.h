@@ -23,6 +23,16 @@ class MediaLinkMonitor {
  private:
   // The estimates continue from the log.
   void CreateLinks();
+  // The paths from one site to one region become an inferred link once they are a bottleneck.
+  void AddCandidateLinks();
+  void AddLink(const PathSet& paths, std::optional<Rate> rate,
+               std::optional<SharedLinkIndex> table_index);
+  // Removes the limits that only probes and late delivery would raise again.
+  void RemoveUnmeasuredLimits();
+  void RemoveCapacity(SharedLinkIndex index);
+  pb::SharedLinkRecord MakeInferredRecord(const PathSet& paths) const;
+  // Whether the link has a demand and is offered it. A candidate is only observed.
+  bool IsActive(size_t index) const { return index < configured_count_ || links_->HasLimit(index); }
   void UpdateDemands();
   void SendOffers();
   void SpreadBatches();
@@ -34,7 +44,8 @@ class MediaLinkMonitor {
   const ShareExchange& shares_;
   SharedLinkTable& table_;
   std::optional<SharedLinkSet> links_;
-  std::vector<SharedLinkIndex> table_indexes_;    // Of the links of links_.
+  size_t configured_count_ = 0;  // The first links of links_. The candidates follow.
+  std::vector<std::optional<SharedLinkIndex>> table_indexes_;  // Of the links of links_.
   std::vector<std::optional<LinkOffer>> offers_;  // Likewise, as the origins last got them.
   Instant offer_end_time_;                        // When the origins end those offers.
   Instant next_demand_time_;

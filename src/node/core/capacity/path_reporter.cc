@@ -9,7 +9,7 @@ namespace {
 constexpr int kSlotsPerReport = 2;
 // Media counts when it is acknowledged, which is a request's and a reply's round trip into a cycle,
 // and is read at the end of that slot.
-constexpr Duration kMediaDelay = 3 * kSlotTime;
+constexpr Duration kMediaDelay = 2 * kSlotTime;
 // A path with this queue stays busy until the next timestamp, so more padding would only displace
 // media.
 constexpr Duration kMaxPaddedQueueDelay = 2 * kSlotTime;
