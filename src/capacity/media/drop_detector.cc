@@ -25,6 +25,22 @@ constexpr Duration kMaxTimestampGap = 200ms;
 // A link that delivers half of this excess is no bottleneck: its route has become longer.
 constexpr double kMeasuringExcess = 0.25;
 
+// The rest is the time in which timestamps were lost, or in which the link may have been idle.
+constexpr double kMinProvenBusyFraction = 0.7;
+
+// A timestamp shows that the link was busy for as long as it waited. A node sends one in each
+// kPaddingInterval of a measurement, and a shared link gets them once in each slot.
+double ComputeProvenBusyFraction(const std::vector<LinkSlot>& slots) {
+  double sum = 0;
+  Duration delay{};
+  for (const LinkSlot& slot : slots) {
+    delay = slot.queue_delay.value_or(std::max(delay - slot.duration, 0us));
+    sum +=
+        std::min(ToSeconds(delay) / ToSeconds(slot.submitted ? kPaddingInterval : kSlotTime), 1.0);
+  }
+  return sum / static_cast<double>(slots.size());
+}
+
 struct RateFit {
   Rate rate;
   Duration duration{};
@@ -106,7 +122,9 @@ std::optional<Rate> DropDetector::EvaluateMeasurement(Rate limit) {
   const double error = ToSeconds(2 * fit.counting_error - kMinCountingError) / ToSeconds(duration);
   const bool is_refuted = fit.rate >= min_healthy_rate ||
                           fit.rate > measurement_->suspected_rate.ScaleBy(1 + kMeasuringExcess / 2);
-  const bool is_drop = !is_refuted && fit.rate < min_healthy_rate.ScaleBy(1 - error) &&
+  const bool is_drop = !is_refuted &&
+                       ComputeProvenBusyFraction(measurement_->slots) >= kMinProvenBusyFraction &&
+                       fit.rate < min_healthy_rate.ScaleBy(1 - error) &&
                        (error <= kMaxRelativeError || duration >= kMaxCertainDropTime);
   if (!is_drop && !is_refuted && duration < kMaxMeasurementTime) return std::nullopt;
   const Instant end_time = std::exchange(measurement_, std::nullopt)->slots.back().end_time;

@@ -3,6 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include <algorithm>
+#include <utility>
 
 #include "capacity/media/batch_cycle.h"
 
@@ -111,14 +112,18 @@ void SharedLinkSet::Advance(Instant now) {
 }
 
 LinkSlot SharedLinkSet::SumPaths(const Link& link, const PendingSlot& slot,
-                                 const PathGrid<int>& full_counts) const {
+                                 const PathGrid<Duration>& full_delays) const {
   LinkSlot sum{.end_time = slot.end_time, .duration = kSlotTime};
   link.paths.VisitPaths([&](PathIndex path) {
     const PathSlot& entry = slot.paths[path];
     sum.delivered += entry.media + entry.padding;
     std::optional<Duration> delay = entry.queue_delay;
     // The queue of another link that is full says nothing of this one.
-    if (full_counts[path] > (link.is_full ? 1 : 0) && delay >= kMinQueueDelay) delay.reset();
+    const Duration known_delay = full_delays[path] - link.full_delay;
+    if (known_delay > 0us && delay >= kMinQueueDelay) {
+      delay = SubtractKnownDelay(*delay, known_delay);
+      if (delay < kSlotTime / 2) delay.reset();
+    }
     // Without an origin's bytes, the sum is only a lower bound, and so must not become a limit.
     if (!slot.has_report[path.origin] && IsReporting(path.origin, slot.end_time)) delay = 0us;
     if (delay) sum.queue_delay = std::min(*delay, sum.queue_delay.value_or(*delay));
@@ -131,13 +136,13 @@ void SharedLinkSet::EvaluateSlot(PendingSlot& slot) {
     Rate& rate = media_rates_[path];
     rate += (slot.paths[path].media / kSlotTime - rate) / kMediaAveragingSlotCount;
   });
-  PathGrid<int> full_counts(layout_.origins.size(), layout_.regions.size());
+  PathGrid<Duration> full_delays(layout_.origins.size(), layout_.regions.size());
   for (const Link& link : links_) {
-    if (link.is_full) link.paths.VisitPaths([&](PathIndex path) { ++full_counts[path]; });
+    link.paths.VisitPaths([&](PathIndex path) { full_delays[path] += link.full_delay; });
   }
   for (const size_t index : widest_first_) {
     Link& link = links_[index];
-    const LinkSlot sum = SumPaths(link, slot, full_counts);
+    const LinkSlot sum = SumPaths(link, slot, full_delays);
     CapacityEstimator& estimator = link.estimator;
     estimator.AddSlot(sum);
     spdlog::trace(
@@ -147,12 +152,14 @@ void SharedLinkSet::EvaluateSlot(PendingSlot& slot) {
         sum.queue_delay.value_or(-1us).count(), estimator.target().count(),
         estimator.measured().count(), estimator.limit().count(), estimator.is_measuring_drop());
     link.recent_rate += (sum.delivered / kSlotTime - link.recent_rate) / kRecentSlotCount;
-    const bool has_queue = sum.queue_delay ? *sum.queue_delay >= kMinQueueDelay : link.is_full;
-    link.is_full = has_queue && link.recent_rate >= estimator.limit().ScaleBy(kMinFullFraction);
+    const Duration queue_delay = sum.queue_delay.value_or(link.full_delay);
+    const bool is_full = queue_delay >= kMinQueueDelay &&
+                         link.recent_rate >= estimator.limit().ScaleBy(kMinFullFraction);
+    const bool was_full = std::exchange(link.full_delay, is_full ? queue_delay : 0us) > 0us;
 
     // The narrower links get only the delay that this one does not explain.
     if (sum.queue_delay) link.lasting_delay.AddSlot(*sum.queue_delay);
-    const Duration known_delay = link.lasting_delay.GetDelay();
+    const Duration known_delay = was_full ? 0us : link.lasting_delay.GetDelay();
     if (known_delay < kMinQueueDelay && !estimator.is_measuring_drop()) continue;
     link.paths.VisitPaths([&](PathIndex path) {
       std::optional<Duration>& delay = slot.paths[path].queue_delay;

@@ -45,8 +45,8 @@ class SharedLinkSet {
     bool is_declared = false;
     CapacityEstimator estimator;
     LastingDelay lasting_delay;
-    Rate recent_rate;      // The mean of the last few slots.
-    bool is_full = false;  // In the last slot it had a queue, and delivered about its limit.
+    Rate recent_rate;       // The mean of the last few slots.
+    Duration full_delay{};  // Its queue in the last slot, if it delivered about its limit.
   };
 
   struct PathSlot {
@@ -64,9 +64,9 @@ class SharedLinkSet {
 
   bool IsReporting(size_t origin, Instant now) const;
   void EvaluateSlot(PendingSlot& slot);
-  // `full_counts` has the number of full links on each path.
+  // `full_delays` has the sum of the full_delay of the links on each path.
   LinkSlot SumPaths(const Link& link, const PendingSlot& slot,
-                    const PathGrid<int>& full_counts) const;
+                    const PathGrid<Duration>& full_delays) const;
 
   const NetworkLayout& layout_;
   std::vector<Link> links_;
