@@ -72,6 +72,30 @@ TEST(SimulationTest, AFullSharedLinkDoesNotHideAnOriginWithoutCpuTime) {
   EXPECT_LT(report.max_overcommit, 3s);
 }
 
+TEST(SimulationTest, MeasuringWithMediaFindsTheDropOfEachKindOfLink) {
+  constexpr std::string_view kScenario = R"(
+      measure_with_media = true
+      duration_s = 12
+      byte_scale = 0.25
+      catalog = {title_count = 12, duration_s = [300, 600], mean_rate = "2 Mb/s"}
+      topology = {origin_count = 2, relay_count = 4, region_count = 2, site_count = 2}
+      link = [{name = "backbone-0", rate = "2 Gb/s", declared = false}]
+      admission = {max_cache_fraction = 0}
+      load = {initial_viewer_count = 120, ramp_s = 4})";
+  for (const auto& [link, capacity] : {std::pair{"origin-0/egress", 80_Mbps},
+                                       {"relay-0/ingress", 45_Mbps},
+                                       {"relay-0/egress", 45_Mbps},
+                                       {"backbone-0", 190_Mbps}}) {
+    SimulationPlan plan{ParseScenario(kScenario, {}).value()};
+    plan.scenario.faults = {
+        {.time = 8s, .action = FaultAction::kSetCapacity, .target = link, .capacity = capacity}};
+    const HistoryReport report = RunSimulation(plan).value().report;
+    EXPECT_GT(report.max_drop_detection, 0s) << link;
+    EXPECT_LT(report.max_drop_detection, 1s) << link;
+    EXPECT_LT(report.max_overcommit, 2s) << link;
+  }
+}
+
 TEST(SimulationTest, ReportsStallsWhenEveryRelayDies) {
   SimulationPlan plan = DrawSimulationPlan(1, FaultProfile::kNone);
   plan.scenario.faults = {{8s, FaultAction::kKill, "relays"}};

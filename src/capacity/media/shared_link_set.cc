@@ -140,11 +140,19 @@ void SharedLinkSet::EvaluateSlot(PendingSlot& slot) {
   for (const Link& link : links_) {
     link.paths.VisitPaths([&](PathIndex path) { full_delays[path] += link.full_delay; });
   }
+  std::vector<const PathSet*> measured_paths;  // Of the links whose drops are being measured.
   for (const size_t index : widest_first_) {
     Link& link = links_[index];
-    const LinkSlot sum = SumPaths(link, slot, full_delays);
+    LinkSlot sum = SumPaths(link, slot, full_delays);
+    // The drop of a link that contains this one would delay its paths too.
+    const bool is_contained = std::ranges::any_of(measured_paths, [&](const PathSet* paths) {
+      return std::ranges::includes(paths->origins, link.paths.origins) &&
+             std::ranges::includes(paths->destinations, link.paths.destinations);
+    });
+    if (is_contained && sum.queue_delay >= kMinQueueDelay) sum.queue_delay.reset();
     CapacityEstimator& estimator = link.estimator;
     estimator.AddSlot(sum);
+    if (estimator.is_measuring_drop()) measured_paths.push_back(&link.paths);
     spdlog::trace(
         "link {} slot: time_us {} delivered {} delay_us {} target_bps {} measured_bps {} "
         "limit_bps {} measuring {:d}",
@@ -160,10 +168,9 @@ void SharedLinkSet::EvaluateSlot(PendingSlot& slot) {
     // The narrower links get only the delay that this one does not explain.
     if (sum.queue_delay) link.lasting_delay.AddSlot(*sum.queue_delay);
     const Duration known_delay = was_full ? 0us : link.lasting_delay.GetDelay();
-    if (known_delay < kMinQueueDelay && !estimator.is_measuring_drop()) continue;
+    if (known_delay < kMinQueueDelay) continue;
     link.paths.VisitPaths([&](PathIndex path) {
       std::optional<Duration>& delay = slot.paths[path].queue_delay;
-      if (estimator.is_measuring_drop()) delay.reset();
       if (delay) delay = SubtractKnownDelay(*delay, known_delay);
     });
   }
