@@ -78,9 +78,10 @@ Rate CapacityEstimator::GetUsableLimit() const { return limit_.ScaleBy(kUsableGo
 
 void CapacityEstimator::UpdateTarget() {
   const Rate demand = demands_.back().rate;
-  const Rate headroom = std::max(
-      {min_headroom_, demand.ScaleBy(kDemandHeadroomFraction), demand - demands_.front().rate});
+  const Rate growth = demand - demands_.front().rate;
+  const Rate headroom = std::max({min_headroom_, demand.ScaleBy(kDemandHeadroomFraction), growth});
   target_ = std::min(demand + headroom, GetUsableLimit());
+  sufficient_rate_ = std::min(demand + std::max(headroom * 2 / 3, growth), target_);
 }
 
 void CapacityEstimator::SetDemand(Rate demand, Instant now) {
@@ -89,7 +90,7 @@ void CapacityEstimator::SetDemand(Rate demand, Instant now) {
   while (demands_.front().time < now - kGrowthWindow) demands_.pop_front();
   UpdateTarget();
   // Requests wait, or soon will, and the last offer was too low to help them.
-  const Rate needed_rate = std::min(demand + min_headroom_ / 2, target_);
+  const Rate needed_rate = std::min(demand + min_headroom_ / 3, target_);
   if (needed_rate > std::max(measured_, offer_target_) && !test_proof_)
     StartOffer(now, /*is_immediate=*/true);
 }
@@ -123,7 +124,7 @@ void CapacityEstimator::StartCycle(Instant now) {
   }
   const bool may_skip =
       kind_ == LinkKind::kNode || demands_.back().rate < limit_.ScaleBy(kIdleDemandFraction);
-  if (may_skip && FindProvenRate(now + kBatchCycle + kMaxOfferTime) >= target_) return;
+  if (may_skip && FindProvenRate(now + kBatchCycle + kMaxOfferTime) >= sufficient_rate_) return;
   StartOffer(now, /*is_immediate=*/false);
 }
 
@@ -138,7 +139,8 @@ void CapacityEstimator::AddSlot(const LinkSlot& slot) {
   if (test_proof_) {
     test_proof_ =
         std::max(*test_proof_, history_.FindBestWindow(kMinTestProofTime, trusted_rate).rate);
-  } else if (window.rate >= offer_target_ && window.start_time >= offer_.start_time - kSlotTime) {
+  } else if (window.rate >= std::min(offer_target_, sufficient_rate_) &&
+             window.start_time >= offer_.start_time - kSlotTime) {
     offer_.end_time = std::min(offer_.end_time, now);
   }
 
@@ -172,7 +174,7 @@ void CapacityEstimator::ExpireProofs(Instant now) {
   const Rate proven = std::min(FindProvenRate(now), GetUsableLimit());
   const Rate stable = proven.ScaleBy(1 - kProofScatterFraction);
   const Rate rate = proven == GetUsableLimit() ? proven : std::clamp(target_, stable, proven);
-  const Rate needed_rate = std::min((demands_.back().rate + target_) / 2 + min_headroom_ / 4, rate);
+  const Rate needed_rate = std::min(sufficient_rate_, rate);
   if (measured_ > proven || measured_ < needed_rate ||
       measured_ < rate.ScaleBy(1 - kProofScatterFraction)) {
     measured_ = rate;
@@ -183,8 +185,10 @@ void CapacityEstimator::ExpireProofs(Instant now) {
 std::optional<Rate> CapacityEstimator::GetMeasuringRate() const {
   const std::optional<Rate> rate = detector_.GetMeasuringRate();
   if (!rate) return std::nullopt;
-  const Rate min_rate = detector_.HasLongBacklog(limit_) ? limit_.ScaleBy(kMinMeasuringFraction)
-                                                         : target_.ScaleBy(kOfferRatio);
+  // The origins themselves stop padding a shared link that has a long queue.
+  const bool is_backlogged = kind_ == LinkKind::kNode && detector_.HasLongBacklog(limit_);
+  const Rate min_rate =
+      is_backlogged ? limit_.ScaleBy(kMinMeasuringFraction) : target_.ScaleBy(kOfferRatio);
   return std::min(std::max(*rate, min_rate), limit_);
 }
 

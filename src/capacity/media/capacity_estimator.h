@@ -77,6 +77,7 @@ class CapacityEstimator {
   Rate limit_;
   Rate measured_;
   Rate target_;
+  Rate sufficient_rate_;           // A proof of it needs no padding towards target_.
   std::deque<TimedRate> demands_;  // Of the last second, ascending in both fields.
   std::deque<TimedRate> proofs_;   // With their expiry times.
   SlotHistory history_;

@@ -12,6 +12,10 @@ namespace {
 constexpr Duration kMinSuspicionTime = 3 * kSlotTime;
 // One read of the largest size takes up to this long on a healthy link, and so can a late shaper.
 constexpr Duration kMaxBurstBacklogTime = 30ms;
+// Delayed acknowledgements move at least the bytes of this much time out of a window, and with loss
+// recovery typically those of the second. Discounting it keeps a bound at or above the link's rate.
+constexpr Duration kMinCountingError = 10ms;
+constexpr Duration kTypicalCountingError = 25ms;
 // A measurement ends once its counting error is within kMaxRelativeError of its duration, which the
 // slack of 3% then covers on average. So it takes at least 200 ms.
 constexpr double kMaxRelativeError = 0.05;
@@ -69,8 +73,10 @@ RateFit FitRate(const std::vector<LinkSlot>& slots) {
     min_residual = std::min(min_residual, bits / slope - time);
     max_residual = std::max(max_residual, bits / slope - time);
   }
+  // A host that wakes this node late also delays its shaper and its acknowledgements.
+  const Duration lateness = std::ranges::max(slots, {}, &LinkSlot::duration).duration - kSlotTime;
   return {Rate(std::llround(slope)), FromSeconds(points.back().first),
-          std::max(FromSeconds(max_residual - min_residual), kMinCountingError)};
+          std::max({FromSeconds(max_residual - min_residual), lateness, kMinCountingError})};
 }
 
 }  // namespace
@@ -105,7 +111,9 @@ std::optional<Rate> DropDetector::AddSlot(const LinkSlot& slot, const SlotHistor
   // Only a timestamp shows that the link was still busy.
   if (!slot.queue_delay) return std::nullopt;
   if (measurement_) return EvaluateMeasurement(limit);
-  const std::optional<Rate> bound = history.FindRateBound(*busy_start_time_, kMinSuspicionTime);
+  const std::optional<Rate> bound =
+      history.FindRateBound(*busy_start_time_, kMinSuspicionTime,
+                            has_proven_demand ? kTypicalCountingError : kMinCountingError);
   if (bound && *bound < limit.ScaleBy(kUsableGoodputFraction) &&
       (!has_proven_demand || HasLongBacklog(limit))) {
     measurement_ = {history.ComputeMeanRate(slot.end_time - kMinSuspicionTime - kSlotTime / 2)};
@@ -120,8 +128,11 @@ std::optional<Rate> DropDetector::EvaluateMeasurement(Rate limit) {
   const Rate min_healthy_rate = limit.ScaleBy(kUsableGoodputFraction);
   // The error can be at either end of the measurement.
   const double error = ToSeconds(2 * fit.counting_error - kMinCountingError) / ToSeconds(duration);
-  const bool is_refuted = fit.rate >= min_healthy_rate ||
-                          fit.rate > measurement_->suspected_rate.ScaleBy(1 + kMeasuringExcess / 2);
+  const double suspicion_error =
+      ToSeconds(fit.counting_error - kMinCountingError) / ToSeconds(kMinSuspicionTime);
+  const bool is_refuted =
+      fit.rate >= min_healthy_rate ||
+      fit.rate > measurement_->suspected_rate.ScaleBy(1 + kMeasuringExcess / 2 + suspicion_error);
   const bool is_drop = !is_refuted &&
                        ComputeProvenBusyFraction(measurement_->slots) >= kMinProvenBusyFraction &&
                        fit.rate < min_healthy_rate.ScaleBy(1 - error) &&

@@ -183,6 +183,7 @@ PathGrid<Rate> SharedLinkSet::DivideOffers(const std::vector<Rate>& origin_limit
   const PathSet& all_paths = media_rates_.all_paths();
   std::vector<Rate> idle_egress = origin_limits;
   std::vector<Rate> idle_ingress;
+  idle_ingress.reserve(layout_.regions.size());
   for (const NetworkLayout::Region& region : layout_.regions)
     idle_ingress.push_back(region.ingress);
   all_paths.VisitPaths([&](PathIndex path) {

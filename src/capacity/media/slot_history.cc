@@ -38,7 +38,8 @@ SlotHistory::Window SlotHistory::FindBestWindow(Duration min_duration, Rate trus
   return best;
 }
 
-std::optional<Rate> SlotHistory::FindRateBound(Instant start_time, Duration min_duration) const {
+std::optional<Rate> SlotHistory::FindRateBound(Instant start_time, Duration min_duration,
+                                               Duration counting_error) const {
   std::optional<Rate> bound;
   Bytes size;
   Duration duration{};
@@ -47,7 +48,7 @@ std::optional<Rate> SlotHistory::FindRateBound(Instant start_time, Duration min_
     size += slot.delivered;
     duration += slot.duration;
     if (duration < min_duration - kSlotTime / 2) continue;
-    const Rate rate = size / (duration - kMinCountingError);
+    const Rate rate = size / (duration - counting_error);
     bound = std::min(rate, bound.value_or(rate));
   }
   return bound;

@@ -7,10 +7,6 @@
 
 namespace wavelength {
 
-// Delayed acknowledgements and loss recovery move at least the bytes of this much time out of a
-// window. Discounting that time keeps an upper bound at or above the link's rate.
-inline constexpr Duration kMinCountingError = 10ms;
-
 // What a link did in one slot.
 struct LinkSlot {
   Instant end_time;
@@ -38,7 +34,8 @@ class SlotHistory {
   Window FindBestWindow(Duration min_duration, Rate trusted_rate) const;
   // The lowest upper bound of the link's rate that the slots which began at `start_time` or later
   // give, if the link was busy throughout them. Absent if they span less than `min_duration`.
-  std::optional<Rate> FindRateBound(Instant start_time, Duration min_duration) const;
+  std::optional<Rate> FindRateBound(Instant start_time, Duration min_duration,
+                                    Duration counting_error) const;
   // The mean rate of the slots that began at `start_time` or later.
   Rate ComputeMeanRate(Instant start_time) const;
 

@@ -12,7 +12,7 @@ constexpr int kSlotsPerReport = 2;
 constexpr Duration kMediaDelay = 2 * kSlotTime;
 // A path with this queue stays busy until the next timestamp, so more padding would only displace
 // media.
-constexpr Duration kMaxPaddedQueueDelay = 2 * kSlotTime;
+constexpr Duration kMaxPaddedQueueDelay = kSlotTime * 3 / 2;
 // A relay with this queue can receive no more, so padding would prove nothing of a shared link.
 constexpr Duration kMaxPaddedIngressDelay = kSlotTime;
 
