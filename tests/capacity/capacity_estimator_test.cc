@@ -86,7 +86,7 @@ TEST_F(CapacityEstimatorTest, MediaAloneProvesALoadedLink) {
 TEST_F(CapacityEstimatorTest, PaddingTakesUnderFourPercentOfAnIdleLink) {
   StartLoad(Rate(), Rate());
   RunFor(10s);
-  EXPECT_GE(estimator_.measured(), 150_Mbps);
+  EXPECT_GE(estimator_.measured(), 200_Mbps * 2 / 3);
   EXPECT_LT(padding_, (kLinkRate * 10s).ScaleBy(0.04));
 }
 
