@@ -60,6 +60,16 @@ no confirmed record was lost.
 no longer excuses a lost stream under overlapping faults. Two of the 300 seeds showed a false P7 violation: a viewer read, after its stop of 15 s, bytes that its
 former relay had sent in time. The check now allows for the stop time of simulated viewers. `bench` can still report that.
 
+With the calls passing through relays, five further runs lost no stream: the load generator at 300 ms, the relays at both settings, the controllers at 400 ms, and the stores.
+In the run with relays that stop for 400 ms, 799 stalls occurred among 1,553 viewers, against 13 among 820 in 0.3.0. That difference was not traced.
+
+## Takeovers
+
+With the relays stopped for 11 s, the controllers of 0.3.0 took the log from each other 20 times in 32 s. Each leader's log fell silent for about a second, half a second after its
+takeover, when it first executes the waiting calls. We infer that one turn planned up to 1,024 retried locates. Since the retries of a region without relays are bounded,
+two such runs had two takeovers and none. The bound of 1,024 retries in a turn remains a count, and not a time.
+
 ## What remains
 
 A viewer that returns after 9 s on a full cluster waits as `suspended`, ahead of new plays. One that returns after 129 s needs a new play.
+The next step is to let a relay prefer the TLS handshakes of failovers, as a controller does; see [the known exceptions](../docs/promises.md#known-exceptions).
