@@ -38,6 +38,7 @@ groups:
         expr: >-
           histogram_quantile(0.99, rate(wavelength_call_seconds_bucket{call="play"}[5m])) > 0.025
           or rate(wavelength_shed_calls_total[5m]) > 0
+          or rate(wavelength_relay_shed_calls_total[5m]) > 0
         for: 5m
         labels: {severity: warning}
         annotations: {summary: "{{ $labels.instance }} decides slowly or sheds calls"}

@@ -1,5 +1,57 @@
 # Viewers call relays
 
-**Question for separate machines.** With relays taking the calls, does one shard carry 200,000 viewers through a relay's and the
-leader's failure, how fast does it drain 120,000 simultaneous plays, and where does the time then go? One machine cannot answer that: it
-saturates at about 3,000 TLS plays a second, most of it in the emulated devices and network.
+**Problem.** On separate machines, one shard of release 0.3.0 (`54a7374`) stopped answering at about 1,400 plays a second, and carried 34,972
+of the brief's 200,000 viewers. The planner was nearly idle. Every play, seek and failover opened a TLS connection to one of two controllers, and
+a slow reply made each client open about twelve more. [The full size](full-size.md) has the runs before and after.
+
+## Transport
+
+| Option | Verdict |
+|---|---|
+| Relays decode and authorize calls, and send typed calls to the leader | Relays would need the viewer-token key, the stream key and the catalog, and the API would have two implementations |
+| Relays forward with HTTP, as a standby does | One connection, and so one handshake, for each concurrent call. That is the problem again |
+| HTTP requests as messages on the control connection | A catalog reply or a burst of plays would delay the commands whose acknowledgements decide whether a node is up |
+| **The same on a second connection to the control port** (chosen) | The leader runs its own handlers on them, on threads of their own. Calls that arrive during a write share the next one, so batching needs no timer |
+
+A controller derived a call's age from its socket, which includes a pause of its process. A multiplexed connection has no such time for each
+message, so a resumed leader would have passed stale calls to its successor as new ones. Each message therefore has the relay's monotonic time.
+
+## Media in the reply
+
+After the decision, a request for the media on the same connection costs one more access round trip: 20 ms of a limit of 104 ms.
+A pipelined second request would save it too, but browsers cannot send one and proxies reorder them. So the reply *is* the media response, and the JSON is in a field.
+
+The leader still waits for the relay's and the origin's acknowledgement before it appends. Overlapping the two would save at most the append's 4 ms,
+and skipping the acknowledgement 10 ms, but that is what makes the capacity current for P1. The median is 99 ms without either, so neither was built.
+
+## Overload
+
+| Option | Verdict |
+|---|---|
+| A fixed window of plays at each relay | No size fits. One relay needs about 100 for 2,000 plays a second, and 300 such windows are 2 s of the leader's work |
+| A deadline of 250 ms in the leader's queue | A pause of the core thread would refuse a lone play. The queue's length already tells an overload from a pause |
+| **A window that halves when the leader sheds, with the leader's bounded queue** (chosen) | The excess waits or is refused at the relays. See the burst in [the full size](full-size.md) |
+
+These were chosen by arithmetic; only the last was built.
+
+**A region without relays.** The first guess was to hold each refusal for a second, to pace clients of 0.3.0. That would have made them hedge, and filled
+the controllers' connections. The real cost was in the core: such a call was retried every 15 ms for 2.5 s, with schedules computed each time, and outlasted its client's timeout, so each
+attempt also needed a new handshake. Now the planner refuses it in constant time, and at most 64 of them wait. With all relays paused, a model tester saw the controllers of 0.3.0 take over
+from each other 20 times in 30 s, and twice afterwards.
+
+## The controllers' own port
+
+Clients of 0.3.0 still call it. `backlog.py DIR 1000 16000` with that release's `load`, `measure_capacity = false`, and each controller pinned to two cores of
+a 32-core machine; one run each:
+
+| Server | Admitted in 22-24, 24-26, 26-28, 28-30 s | No reply | Normal again |
+|---|---|---|---|
+| As in 0.3.0 (`889da22`) | 395, 0, 0, 3,426 | 20,522 | 32 to 34 s |
+| A thread that only accepts, and no limit on handshakes while the accept queue is long | 2,735, 658, 0, 2,814 | 15,185 | 30 to 32 s |
+| **Connections wait on that thread without a TLS session** (chosen; 117 s of steal, against 0 and 2 s) | 2,898, 361, 110, 3,734 | 15,564 | 30 to 32 s |
+
+The guess was a receive livelock: each serving thread created a session and read the ClientHello for every connection, but answered only one in each turn of its loop.
+The third design removes that, and a relay on one core keeps its handshake rate at 14 times that rate. But it gains little over the second here, so
+it was not the whole cause. The rest was not traced; that `load` queues its own handshakes first in, first out, on one thread at the lowest priority.
+
+On separate machines these clients overload something else; see [the full size](full-size.md#clients-of-030).
