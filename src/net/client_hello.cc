@@ -2,7 +2,7 @@
 
 #include <cstdint>
 
-// The layout is that of RFC 8446, sections 4, 4.1.2, 4.2.11 and 5.1.
+// The layout is that of RFC 8446, sections 4, 4.1.2, 4.2.11 and 5.1, and of RFC 7301.
 namespace wavelength {
 namespace {
 
@@ -10,6 +10,7 @@ constexpr char kHandshakeContentType = 22;
 constexpr size_t kRecordHeaderSize = 5;
 constexpr size_t kMessageHeaderSize = 4;
 constexpr size_t kVersionAndRandomSize = 34;
+constexpr size_t kAlpnExtensionType = 16;
 constexpr size_t kPreSharedKeyExtensionType = 41;
 
 // These consume the start of `input`, or all of it if it is too short.
@@ -38,18 +39,22 @@ size_t GetFramedSize(std::string_view input, size_t header_size, size_t length_s
   return header_size + TakeInteger(input, length_size);
 }
 
-std::string_view FindTicket(std::string_view message) {
+void ReadExtensions(std::string_view message, ClientHelloSummary& summary) {
   TakeBytes(message, kMessageHeaderSize + kVersionAndRandomSize);
   // The session ID, the cipher suites and the compression methods.
   for (const size_t length_size : {1, 2, 1}) TakeVector(message, length_size);
   for (std::string_view extensions = TakeVector(message, 2); !extensions.empty();) {
     const size_t type = TakeInteger(extensions, 2);
     std::string_view data = TakeVector(extensions, 2);
-    if (type != kPreSharedKeyExtensionType) continue;
-    std::string_view identities = TakeVector(data, 2);
-    return TakeVector(identities, 2);
+    std::string_view entries = TakeVector(data, 2);
+    if (type == kPreSharedKeyExtensionType) {
+      summary.ticket = TakeVector(entries, 2);
+      return;
+    }
+    while (type == kAlpnExtensionType && !entries.empty()) {
+      if (TakeVector(entries, 1) == kDeferrableProtocol) summary.is_deferrable = true;
+    }
   }
-  return {};
 }
 
 }  // namespace
@@ -65,7 +70,9 @@ ClientHelloSummary SummarizeClientHello(std::string_view input) {
     if (offset > input.size()) return {.required_size = offset};
     message += record.substr(kRecordHeaderSize, record_size - kRecordHeaderSize);
   }
-  return {offset, std::string(FindTicket(message))};
+  ClientHelloSummary summary{.required_size = offset};
+  ReadExtensions(message, summary);
+  return summary;
 }
 
 }  // namespace wavelength

@@ -4,7 +4,6 @@
 
 #include <bit>
 
-#include "net/client_hello.h"
 #include "net/connection_table.h"
 #include "net/session_tickets.h"
 
@@ -41,11 +40,11 @@ HandshakeQueue::HandshakeQueue(const ListenOptions& options, size_t thread_count
 Task<std::optional<size_t>> HandshakeQueue::AcquirePermit(AsyncSocket& socket,
                                                           std::string_view peer_ip,
                                                           ConnectionSlot& slot, Instant deadline) {
-  const Result<std::string> ticket = co_await PeekClientHello(socket, deadline);
-  if (!ticket) co_return std::nullopt;
+  const Result<ClientHelloSummary> hello = co_await PeekClientHello(socket, deadline);
+  if (!hello) co_return std::nullopt;
 
   const Instant arrival_time = ReadClock();
-  const int priority = ChoosePriority(*ticket, peer_ip, slot);
+  const int priority = ChoosePriority(*hello, peer_ip, slot);
   const bool is_preferred = priority == kPreferredPriority;
   // The excess is not closed at once: its clients' new connections would displace handshakes.
   const bool is_sheddable = !is_preferred && permits_.GetExhaustedTime() > kMaxHandshakeBurstTime;
@@ -59,7 +58,8 @@ Task<std::optional<size_t>> HandshakeQueue::AcquirePermit(AsyncSocket& socket,
   co_return permit;
 }
 
-Task<Result<std::string>> HandshakeQueue::PeekClientHello(AsyncSocket& socket, Instant deadline) {
+Task<Result<ClientHelloSummary>> HandshakeQueue::PeekClientHello(AsyncSocket& socket,
+                                                                 Instant deadline) {
   const int descriptor = socket.stream().descriptor();
   for (size_t min_size = 1;;) {
     const ssize_t size = recv(descriptor, peek_buffer_.data(), peek_buffer_.size(), MSG_PEEK);
@@ -71,7 +71,7 @@ Task<Result<std::string>> HandshakeQueue::PeekClientHello(AsyncSocket& socket, I
       if (std::cmp_less_equal(hello.required_size, size) || std::cmp_less(size, min_size) ||
           hello.required_size > kMaxPeekSize) {
         if (min_size > 1) SetMinReadSize(descriptor, 1);
-        co_return std::move(hello.ticket);
+        co_return hello;
       }
       SetMinReadSize(descriptor, min_size = hello.required_size);
     }
@@ -79,11 +79,12 @@ Task<Result<std::string>> HandshakeQueue::PeekClientHello(AsyncSocket& socket, I
   }
 }
 
-int HandshakeQueue::ChoosePriority(std::string_view ticket, std::string_view peer_ip,
+int HandshakeQueue::ChoosePriority(const ClientHelloSummary& hello, std::string_view peer_ip,
                                    ConnectionSlot& slot) const {
-  const std::optional<Signer> signer = ticket.empty() ? std::nullopt : options_.get_ticket_signer();
+  const std::optional<Signer> signer =
+      hello.ticket.empty() ? std::nullopt : options_.get_ticket_signer();
   const std::optional<TicketHolder> holder =
-      signer ? FindTicketHolder(*signer, ticket) : std::nullopt;
+      signer ? FindTicketHolder(*signer, hello.ticket) : std::nullopt;
   if (holder == kClusterTicketHolder) return kPreferredPriority;
   // Other clients behind the holder's NAT do not count as its connections.
   if (holder) slot.SetPeerKey(*holder);
@@ -92,7 +93,9 @@ int HandshakeQueue::ChoosePriority(std::string_view ticket, std::string_view pee
       (holder || options_.is_preferred_peer(peer_ip))) {
     return kPreferredPriority;
   }
-  return -static_cast<int>(std::bit_width(connection_count / kManyPeerConnectionCount));
+  // A deferrable handshake still precedes those of a peer with more connections.
+  return -2 * static_cast<int>(std::bit_width(connection_count / kManyPeerConnectionCount)) -
+         (hello.is_deferrable ? 1 : 0);
 }
 
 }  // namespace wavelength

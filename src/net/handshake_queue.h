@@ -1,6 +1,7 @@
 #pragma once
 
 #include "net/async_socket.h"
+#include "net/client_hello.h"
 #include "net/lifo_semaphore.h"
 #include "net/tcp.h"
 
@@ -24,9 +25,10 @@ class HandshakeQueue {
   void ReleasePermit(size_t permit) { permits_.Release(permit); }
 
  private:
-  // Returns the ticket that the ClientHello offers, and leaves its bytes in the socket.
-  Task<Result<std::string>> PeekClientHello(AsyncSocket& socket, Instant deadline);
-  int ChoosePriority(std::string_view ticket, std::string_view peer_ip, ConnectionSlot& slot) const;
+  // Leaves the bytes of the ClientHello in the socket.
+  Task<Result<ClientHelloSummary>> PeekClientHello(AsyncSocket& socket, Instant deadline);
+  int ChoosePriority(const ClientHelloSummary& hello, std::string_view peer_ip,
+                     ConnectionSlot& slot) const;
 
   const ListenOptions& options_;
   const size_t thread_count_;

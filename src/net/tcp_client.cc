@@ -1,11 +1,16 @@
-// The part of tcp.h that initiates connections.
+// The part of tcp.h that initiates connections, and tls_client.h.
+#include <openssl/ssl.h>
+
 #include <boost/asio/co_spawn.hpp>
 #include <boost/asio/use_awaitable.hpp>
 #include <list>
 
 #include "net/async_socket.h"
+#include "net/client_hello.h"
 #include "net/tcp.h"
 #include "net/tcp_socket.h"
+#include "net/tls_client.h"
+#include "protocol/path_timing.h"
 
 namespace wavelength {
 namespace {
@@ -47,14 +52,23 @@ Task<Result<StreamSocket>> ConnectEndpoint(const TcpEndpoint& endpoint,
                                            Duration syn_timeout) {
   const Executor executor = co_await kCurrentExecutor;
   std::list<AsyncSocket> sockets;
-  for (Instant next_attempt_time = ReadClock();;) {
-    if (const Instant now = ReadClock(); now >= next_attempt_time) {
+  const Instant start_time = ReadClock();
+  for (Instant next_attempt_time = start_time;;) {
+    for (AsyncSocket& socket : sockets) {
+      WL_CO_ASSIGN_OR_RETURN(const bool is_connected, AdvanceConnect(socket, endpoint));
+      if (is_connected) co_return socket.Release();
+    }
+    const Instant now = ReadClock();
+    if (now >= next_attempt_time && !sockets.empty() &&
+        now - start_time >= kHandshakeRetransmissionTimeout) {
+      // TCP now repeats the SYN itself, and further sockets would only multiply a congestion.
+      while (sockets.size() > 1) sockets.pop_front();
+      next_attempt_time = Instant::max();
+    } else if (now >= next_attempt_time) {
       WL_CO_ASSIGN_OR_RETURN(FileDescriptor descriptor, OpenSocket(endpoint));
       if (source) WL_CO_RETURN_IF_ERROR(BindToSource(descriptor, *source));
-      sockets.emplace_back(executor, StreamSocket(std::move(descriptor)));
+      AsyncSocket& socket = sockets.emplace_back(executor, StreamSocket(std::move(descriptor)));
       next_attempt_time = now + std::exchange(syn_timeout, 2 * syn_timeout);
-    }
-    for (AsyncSocket& socket : sockets) {
       WL_CO_ASSIGN_OR_RETURN(const bool is_connected, AdvanceConnect(socket, endpoint));
       if (is_connected) co_return socket.Release();
     }
@@ -66,13 +80,28 @@ Task<Result<StreamSocket>> ConnectEndpoint(const TcpEndpoint& endpoint,
   }
 }
 
+// A thread that is behind must not spend public-key operations on a caller that has left.
+Status CheckHandshakeIsAwaited(const StreamSocket& stream, Instant deadline) {
+  if (ReadClock() >= deadline)
+    return MakeError(ErrorCode::kTimeout, "the peer did not respond in time");
+  if (stream.IsReset()) return MakePeerClosedError();
+  return {};
+}
+
 Task<Result<StreamSocket>> RunHandshake(StreamSocket stream, std::shared_ptr<const TlsContext> tls,
-                                        std::string host, Instant deadline) {
+                                        std::string host, Instant deadline, bool is_deferrable) {
   const Executor executor = co_await kCurrentExecutor;
-  stream.StartTls(tls->CreateClientSession(host));
+  WL_CO_RETURN_IF_ERROR(CheckHandshakeIsAwaited(stream, deadline));
+  TlsSession session = tls->CreateClientSession(host);
+  if (is_deferrable) MarkDeferrable(session.get());
+  stream.StartTls(std::move(session));
   AsyncSocket socket(executor, std::move(stream));
-  WL_CO_RETURN_IF_ERROR(co_await socket.CompleteHandshake(deadline));
-  co_return socket.Release();
+  while (true) {
+    const IoStatus status = socket.stream().ContinueHandshake();
+    if (status == IoStatus::kOk) co_return socket.Release();
+    WL_CO_RETURN_IF_ERROR(co_await socket.WaitUntilReady(status, deadline));
+    WL_CO_RETURN_IF_ERROR(CheckHandshakeIsAwaited(socket.stream(), deadline));
+  }
 }
 
 }  // namespace
@@ -87,6 +116,29 @@ Status SetSourceAddress(const std::string& ip_address) {
   WL_RETURN_IF_ERROR(BindToSource(socket, source));
   GetSourceEndpoint() = source;
   return {};
+}
+
+void MarkDeferrable(ssl_st* session) {
+  // A proxy refuses the handshake unless it knows one of the protocols.
+  std::string protocols;
+  for (const std::string_view name : {std::string_view("http/1.1"), kDeferrableProtocol}) {
+    protocols.append(1, static_cast<char>(name.size())).append(name);
+  }
+  SSL_set_alpn_protos(session, reinterpret_cast<const unsigned char*>(protocols.data()),
+                      protocols.size());
+}
+
+Task<Result<StreamSocket>> StartClientTls(StreamSocket socket,
+                                          std::shared_ptr<const TlsContext> tls,
+                                          std::string address, Instant deadline,
+                                          bool is_deferrable) {
+  Task<Result<StreamSocket>> handshake =
+      RunHandshake(std::move(socket), tls, GetAddressHost(address), deadline, is_deferrable);
+  const HandshakeExecutorSelector& select_executor = GetHandshakeExecutorSelector();
+  if (!select_executor) co_return co_await std::move(handshake);
+  const Executor executor = select_executor(address, *tls);
+  co_return co_await boost::asio::co_spawn(executor, std::move(handshake),
+                                           boost::asio::use_awaitable);
 }
 
 Task<Result<StreamSocket>> ConnectTcp(std::string address, std::shared_ptr<const TlsContext> tls,
@@ -107,15 +159,7 @@ Task<Result<StreamSocket>> ConnectTcp(std::string address, std::shared_ptr<const
     Result<StreamSocket> socket = co_await ConnectEndpoint(
         (*endpoints)[i], source, attempt_deadline, syn_timeout.value_or(timeout));
     if (socket && tls) {
-      Task<Result<StreamSocket>> handshake =
-          RunHandshake(*std::move(socket), tls, GetAddressHost(address), attempt_deadline);
-      if (const HandshakeExecutorSelector& select_executor = GetHandshakeExecutorSelector()) {
-        const Executor executor = select_executor(address, *tls);
-        socket = co_await boost::asio::co_spawn(executor, std::move(handshake),
-                                                boost::asio::use_awaitable);
-      } else {
-        socket = co_await std::move(handshake);
-      }
+      socket = co_await StartClientTls(*std::move(socket), tls, address, attempt_deadline);
     }
     if (socket) co_return socket;
     error = socket.error();

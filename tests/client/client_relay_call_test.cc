@@ -262,6 +262,15 @@ TEST_F(ClientRelayCallTest, RetriesAPlayWhoseLastPendingAttemptTimesOut) {
   EXPECT_GT(calls.size(), 3);
 }
 
+TEST_F(ClientRelayCallTest, HedgesAStopOnlyAfterTheLongestWaitInARelaysQueue) {
+  StartRelayPlayback();
+  core.Stop(now);
+  const Instant stop_time = now;
+  AdvanceToNextCall();
+  EXPECT_EQ(GetLastRelay(), "https://relay-1");
+  EXPECT_EQ(now - stop_time, 1s + core.timeouts().GetCallHedgeDelay(StreamCallKind::kStop, true));
+}
+
 TEST_F(ClientRelayCallTest, StopEndsAShedPlayAtOnce) {
   core.Start(now);
   RefuseLastCall(ProblemReason::kOverloaded);

@@ -4,6 +4,8 @@
 
 #include <atomic>
 
+#include "net/async_socket.h"
+#include "net/client_hello.h"
 #include "net/tcp.h"
 
 namespace wavelength {
@@ -37,6 +39,45 @@ Task<bool> WaitUntilUnusable(UrlParts url) {
   const Executor executor = co_await kCurrentExecutor;
   const auto connector = RelayConnector::Start(executor, url, nullptr, 1h);
   co_return co_await WaitUntil([&] { return !connector->IsUsableFor(url); });
+}
+
+struct SilentRelayState {
+  std::atomic<bool> has_deferrable_hello = false;
+  std::atomic<bool> is_closed = false;
+};
+
+Task<> ReadUntilClosed(StreamSocket stream, SilentRelayState& state) {
+  const Executor executor = co_await kCurrentExecutor;
+  AsyncSocket socket(executor, std::move(stream));
+  std::string input;
+  std::string buffer(4096, '\0');
+  while (true) {
+    const Result<size_t> size = co_await socket.ReadSome(buffer, ReadClock() + 1h);
+    if (!size || *size == 0) break;
+    input.append(buffer, 0, *size);
+    state.has_deferrable_hello = SummarizeClientHello(input).is_deferrable;
+  }
+  state.is_closed = true;
+}
+
+Task<bool> AbandonHandshake(UrlParts url, const SilentRelayState& state) {
+  const Executor executor = co_await kCurrentExecutor;
+  auto connector = RelayConnector::Start(executor, url, TlsContext::Load({}).value(), 1h, 1h,
+                                         /*is_deferrable=*/true);
+  const bool has_hello = co_await WaitUntil([&] { return state.has_deferrable_hello.load(); });
+  EXPECT_TRUE(has_hello);
+  EXPECT_FALSE(state.is_closed);
+  connector.reset();
+  co_return co_await WaitUntil([&] { return state.is_closed.load(); });
+}
+
+TEST(RelayConnectorTest, DestructionEndsAnUnfinishedHandshake) {
+  SilentRelayState state;
+  const auto server = TcpServer::Start({}, [&](StreamSocket socket, const std::string&) {
+                        return ReadUntilClosed(std::move(socket), state);
+                      }).value();
+  EXPECT_TRUE(
+      RunBlocking(AbandonHandshake(SplitUrl("https://" + server->address()).value(), state)));
 }
 
 TEST(RelayConnectorTest, KeepsAnEarlyConnectionUntilItIsAwaited) {

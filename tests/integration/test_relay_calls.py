@@ -3,6 +3,7 @@
 import contextlib
 import http.client
 import json
+import socket
 from urllib.parse import urlsplit
 
 import pytest
@@ -114,6 +115,41 @@ def test_play_and_failover_get_media_in_the_reply_of_the_relay_that_was_asked(st
         assert response.headers["Content-Location"].startswith(urls["relay-0"])
         assert response.read(10_000) == first_bytes[10_000:]
     wait_until(lambda: list(list_relays(cluster)) == ["relay-0"])
+
+
+def stop_on_media_connection(relay_url, stream_id=None):
+    """Plays, and sends a stop on that connection. Returns the stream's ID and how the relay
+    ended the connection."""
+    parts = urlsplit(relay_url)
+    with socket.create_connection((parts.hostname, parts.port), timeout=30) as connection:
+        body = json.dumps(PLAY)
+        connection.sendall(f"POST /v1/streams?with_media=1 HTTP/1.1\r\nHost: relay\r\n"
+                           f"Content-Length: {len(body)}\r\n\r\n{body}".encode())
+        with contextlib.closing(http.client.HTTPResponse(connection)) as response:
+            response.begin()
+            played_id = json.loads(response.headers["Wavelength-Stream"])["id"]
+            response.read(20_000)
+            connection.sendall(f"DELETE /v1/streams/{stream_id or played_id} HTTP/1.1\r\n"
+                               "Host: relay\r\n\r\n".encode())
+            try:
+                while connection.recv(1 << 16):
+                    pass
+            except ConnectionResetError:
+                return played_id, "reset"
+    return played_id, "closed"
+
+
+def test_relay_confirms_only_an_executed_stop_on_a_media_connection(start_relays):
+    cluster = start_relays()
+    relay_url = wait_for_relays(cluster)["relay-0"]
+    stream_id, outcome = stop_on_media_connection(relay_url)
+    assert outcome == "closed"
+    assert get_reason(cluster.send_request("GET", f"/v1/streams/{stream_id}")) == (
+        404, "unknown_stream")
+
+    stream_id, outcome = stop_on_media_connection(relay_url, stream_id="0123")
+    assert outcome == "reset"
+    assert cluster.send_request("GET", f"/v1/streams/{stream_id}").json()["state"] == "admitted"
 
 
 def test_relay_redirects_to_another_relay_and_lists_no_drained_one(start_relays):

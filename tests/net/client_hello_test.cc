@@ -13,8 +13,11 @@ std::string EncodeVector(size_t length_size, const std::string& body) {
   return text + body;
 }
 
-std::string MakeMessage(const std::string& ticket) {
+std::string MakeMessage(const std::string& ticket, const std::string& protocol = "h2") {
   std::string extensions = std::string("\0\x33", 2) + EncodeVector(2, std::string(1200, 'k'));
+  extensions +=
+      std::string("\0\x10", 2) +
+      EncodeVector(2, EncodeVector(2, EncodeVector(1, "http/1.1") + EncodeVector(1, protocol)));
   if (!ticket.empty()) {
     extensions += std::string("\0\x29", 2) +
                   EncodeVector(2, EncodeVector(2, EncodeVector(2, ticket) + "age.") + "binders");
@@ -46,6 +49,14 @@ TEST(ClientHelloTest, WaitsForTheWholeMessageAndFindsItsTicket) {
       EXPECT_EQ(summary.ticket, ticket);
     }
   }
+}
+
+TEST(ClientHelloTest, FindsTheDeferrableProtocol) {
+  EXPECT_FALSE(SummarizeClientHello(SplitIntoRecords(MakeMessage(""), 500)).is_deferrable);
+  const ClientHelloSummary summary = SummarizeClientHello(
+      SplitIntoRecords(MakeMessage("a ticket", std::string(kDeferrableProtocol)), 500));
+  EXPECT_TRUE(summary.is_deferrable);
+  EXPECT_EQ(summary.ticket, "a ticket");
 }
 
 TEST(ClientHelloTest, DoesNotWaitForAnotherProtocol) {

@@ -10,6 +10,7 @@
 #include "net/http_client.h"
 #include "net/http_server.h"
 #include "net/session_tickets.h"
+#include "net/tls_client.h"
 #include "tests/net/transport_fixture.h"
 
 namespace wavelength {
@@ -74,6 +75,7 @@ class HandshakeOrderTest : public testing::Test {
       StreamSocket& socket =
           sockets.emplace_back(FileDescriptor(dup(plain.descriptor())),
                                (is_measured ? client_tls : *tls_).CreateClientSession("127.0.0.1"));
+      if (are_others_deferrable_ && !is_measured) MarkDeferrable(socket.tls_session());
       EXPECT_EQ(socket.ContinueHandshake(), IoStatus::kWantRead);
       epoll_event event{.events = EPOLLIN | EPOLLONESHOT, .data = {.u32 = is_measured}};
       EXPECT_EQ(epoll_ctl(poller.get(), EPOLL_CTL_ADD, socket.descriptor(), &event), 0);
@@ -90,6 +92,7 @@ class HandshakeOrderTest : public testing::Test {
   }
 
   const std::shared_ptr<const TlsContext> tls_ = MakeSelfSignedContext();
+  bool are_others_deferrable_ = false;
   std::latch blocked_{1};
   std::latch released_{1};
   const std::unique_ptr<TcpServer> server_ = StartServer("secret");
@@ -97,6 +100,11 @@ class HandshakeOrderTest : public testing::Test {
 
 TEST_F(HandshakeOrderTest, PreferredAddressPrecedesOlderAndNewerConnections) {
   EXPECT_LT(MeasureRank(*tls_, "127.0.0.9"), kMaxPreferredRank);
+}
+
+TEST_F(HandshakeOrderTest, OrdinaryHandshakePrecedesDeferrableOnesOfItsAddress) {
+  are_others_deferrable_ = true;
+  EXPECT_LT(MeasureRank(*tls_, kSharedIp), kMaxPreferredRank);
 }
 
 TEST_F(HandshakeOrderTest, TicketHolderPrecedesOtherConnectionsOfItsAddress) {

@@ -85,9 +85,11 @@ void CallRetrier::ScheduleHedge(Instant now) {
   if (pending_attempts_.size() >= std::min(servers_.size(), kMaxPendingAttemptCount)) return;
   is_next_attempt_hedge_ = true;
   const bool is_at_relay = pending_attempts_.back().server.is_relay();
+  // No viewer waits for a stop, and the stops at the end of a premiere fill the relays' queues.
+  const bool outlasts_queue = has_hedged_ || (is_at_relay && kind_ == StreamCallKind::kStop);
   next_attempt_time_ = now + long_poll_duration_ +
                        timeouts_.GetCallHedgeDelay(*kind_, is_at_relay) +
-                       (has_hedged_ ? kMaxRelayQueueTime : 0s);
+                       (outlasts_queue ? kMaxRelayQueueTime : 0s);
 }
 
 void CallRetrier::FailAttempt(const CallAttempt& attempt, const Problem& problem, Instant now) {

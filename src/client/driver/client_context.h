@@ -1,6 +1,5 @@
 #pragma once
 
-#include <functional>
 #include <vector>
 
 #include "client/driver/socket_poller.h"
@@ -22,10 +21,6 @@ struct ClientContext {
   ~ClientContext() { loop.Stop(); }
 
   const ClusterAccess access;
-  // Optional, for clients that share a CPU. It gets each attempt of a play, after the first, that
-  // may need a new connection. The argument sends it, or returns false if the play has been
-  // answered.
-  std::function<void(std::function<bool()>)> defer_play_attempt;
   // Scratch space of one read. It is small enough to stay in the L2 cache.
   std::vector<char> read_buffer = std::vector<char>(256 * 1024);
   std::vector<ParsedFrame> frames;

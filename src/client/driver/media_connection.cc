@@ -41,6 +41,7 @@ MediaRead MediaConnection::Read(std::span<char> buffer, size_t max_size) {
   } else {
     const bool is_lost = IsConnectionLost(result.status);
     read.state = is_lost ? kLost : kDrained;
+    read.is_orderly_close = result.status == IoStatus::kClosed;
   }
   return read;
 }

@@ -19,6 +19,7 @@ struct MediaRead {
   Bytes burst_end_offset;               // Of that header, or 0.
   boost::container::small_vector<std::string_view, 4> body;  // Points into the read buffer.
   State state = State::kOpen;
+  bool is_orderly_close = false;  // With kLost: the relay has ended the connection without a reset.
 };
 
 // One HTTP request for a stream's bytes, on a non-blocking socket. Not thread-safe.
@@ -36,6 +37,7 @@ class MediaConnection {
   StreamSocket& socket() { return socket_; }
   // Whether Read can return data although the poller reports none.
   bool may_have_buffered_input() const { return socket_.is_encrypted() || !early_input_.empty(); }
+  bool has_response_begun() const { return !early_input_.empty() || parser_->is_header_done(); }
   Instant request_time() const { return request_time_; }
 
  private:

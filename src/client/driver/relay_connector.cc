@@ -1,6 +1,10 @@
 #include "client/driver/relay_connector.h"
 
+#include <fcntl.h>
+#include <sys/socket.h>
+
 #include "net/tcp.h"
+#include "net/tls_client.h"
 
 namespace wavelength {
 
@@ -9,10 +13,16 @@ RelayConnector::RelayConnector(Executor executor, UrlParts url)
 
 std::shared_ptr<RelayConnector> RelayConnector::Start(const Executor& executor, UrlParts url,
                                                       std::shared_ptr<const TlsContext> tls,
-                                                      Duration syn_timeout, Duration timeout) {
+                                                      Duration syn_timeout, Duration timeout,
+                                                      bool is_deferrable) {
   const std::shared_ptr<RelayConnector> connector(new RelayConnector(executor, url));
-  SpawnTask(executor, RunConnect(connector, std::move(url), std::move(tls), syn_timeout, timeout));
+  SpawnTask(executor, RunConnect(connector, std::move(url), std::move(tls), syn_timeout, timeout,
+                                 is_deferrable));
   return connector;
+}
+
+RelayConnector::~RelayConnector() {
+  if (handshake_socket_) ::shutdown(handshake_socket_.get(), SHUT_RDWR);
 }
 
 std::shared_ptr<RelayConnector> RelayConnector::AdoptSocket(const Executor& executor, UrlParts url,
@@ -37,13 +47,19 @@ void RelayConnector::AwaitConnection(Handler handler) {
 
 Task<> RelayConnector::RunConnect(std::weak_ptr<RelayConnector> connector, UrlParts url,
                                   std::shared_ptr<const TlsContext> tls, Duration syn_timeout,
-                                  Duration timeout) {
+                                  Duration timeout, bool is_deferrable) {
+  const Instant deadline = ReadClock() + timeout;
   Result<StreamSocket> socket = Error();
-  if (tls || !url.is_https) {
-    if (!url.is_https) tls = nullptr;
-    socket = co_await ConnectTcp(url.address, tls, timeout, {}, syn_timeout);
+  if (tls || !url.is_https)
+    socket = co_await ConnectTcp(url.address, nullptr, timeout, {}, syn_timeout);
+  if (socket && url.is_https) {
+    if (connector.expired()) co_return;
+    connector.lock()->handshake_socket_ =
+        FileDescriptor(::fcntl(socket->descriptor(), F_DUPFD_CLOEXEC, 0));
+    socket = co_await StartClientTls(*std::move(socket), tls, url.address, deadline, is_deferrable);
   }
   if (const auto self = connector.lock()) {
+    self->handshake_socket_ = FileDescriptor();
     self->outcome_ = std::move(socket);
     self->DeliverOutcome();
   }

@@ -11,7 +11,8 @@
 namespace wavelength {
 
 // Opens one connection to a relay, possibly before its caller knows that it needs it. It must be
-// used on the thread of its executor. Destruction discards the outcome.
+// used on the thread of its executor. Destruction discards the outcome, and ends an unfinished TLS
+// handshake, so that a busy relay spends no time on it.
 class RelayConnector : public std::enable_shared_from_this<RelayConnector> {
  public:
   using Handler = std::function<void(Result<StreamSocket> socket)>;
@@ -19,11 +20,14 @@ class RelayConnector : public std::enable_shared_from_this<RelayConnector> {
   // Outlasts the ClientCore's own timeout of a media connection, which starts with the redirect.
   static constexpr Duration kMediaConnectTimeout = kMaxPreconnectionAge + kRelaySilenceTimeout;
 
-  // `syn_timeout` is that of ConnectTcp; see journal/failover-time.md.
+  // `syn_timeout` is that of ConnectTcp; see journal/failover-time.md. `is_deferrable` is that of
+  // StartClientTls.
   static std::shared_ptr<RelayConnector> Start(const Executor& executor, UrlParts url,
                                                std::shared_ptr<const TlsContext> tls,
                                                Duration syn_timeout,
-                                               Duration timeout = kMediaConnectTimeout);
+                                               Duration timeout = kMediaConnectTimeout,
+                                               bool is_deferrable = false);
+  ~RelayConnector();
   // Holds a connection to the server of `url` that has just carried a response.
   static std::shared_ptr<RelayConnector> AdoptSocket(const Executor& executor, UrlParts url,
                                                      StreamSocket socket);
@@ -40,13 +44,14 @@ class RelayConnector : public std::enable_shared_from_this<RelayConnector> {
 
   static Task<> RunConnect(std::weak_ptr<RelayConnector> connector, UrlParts url,
                            std::shared_ptr<const TlsContext> tls, Duration syn_timeout,
-                           Duration timeout);
+                           Duration timeout, bool is_deferrable);
   void DeliverOutcome();
 
   const Executor executor_;
   const UrlParts url_;
   const Instant start_time_ = ReadClock();
   std::optional<Result<StreamSocket>> outcome_;
+  FileDescriptor handshake_socket_;  // A duplicate, during the TLS handshake.
   Handler handler_;
 };
 

@@ -62,26 +62,6 @@ std::optional<StreamSocket> StreamClient::DetachSocket() {
 }
 
 void StreamClient::SendCall(const CallAttempt& attempt, const StreamCall& call) {
-  if (call.kind != StreamCallKind::kPlay || !context_.defer_play_attempt ||
-      !std::exchange(has_sent_play_, true) || HasIdleConnection(attempt.server)) {
-    return SendAttempt(attempt, call);
-  }
-  context_.defer_play_attempt([client = weak_from_this(), attempt, call] {
-    const auto self = client.lock();
-    if (!self || !self->core_.AwaitsReply(attempt)) return false;
-    self->SendAttempt(attempt, call);
-    return true;
-  });
-}
-
-bool StreamClient::HasIdleConnection(const CallServer& server) const {
-  const UrlParts url = SplitUrlOrEmpty(server.relay_url);
-  return std::ranges::any_of(idle_connections_, [&](const auto& connection) {
-    return connection->IsUsableFor(url, kMaxIdleConnectionAge);
-  });
-}
-
-void StreamClient::SendAttempt(const CallAttempt& attempt, const StreamCall& call) {
   if (attempt.server.is_relay()) return SendRelayCall(attempt, call);
   SpawnTask(context_.loop.executor(),
             RunControllerCall(weak_from_this(), http_client_, GetServerUrl(attempt.server), attempt,
@@ -109,12 +89,15 @@ void StreamClient::SendRelayCall(const CallAttempt& attempt, const StreamCall& c
     request.target += fmt::format("{}{}=1", separator, kWithMediaParameter);
   }
   const UrlParts url = SplitUrlOrEmpty(attempt.server.relay_url);
+  if (call.kind == StreamCallKind::kStop && SendMediaStop(attempt, url, request)) return;
   std::shared_ptr<RelayConnector> connector = TakeIdleConnection(url, kMaxIdleConnectionAge);
   if (!connector) {
+    // No playing viewer stalls while the handshake of a play or a stop waits.
+    const bool is_deferrable =
+        call.kind == StreamCallKind::kPlay || call.kind == StreamCallKind::kStop;
     connector = RelayConnector::Start(
-        context_.loop.executor(), url,
-        call.kind == StreamCallKind::kPlay ? ticket_tls_ : context_.access.tls,
-        core_.timeouts().GetConnectHedgeDelay(), attempt.timeout);
+        context_.loop.executor(), url, is_deferrable ? ticket_tls_ : context_.access.tls,
+        core_.timeouts().GetConnectHedgeDelay(), attempt.timeout, is_deferrable);
   }
   const Bytes offset = call.kind == StreamCallKind::kLocate ? call.client_position->offset : 0_B;
   const auto relay_call = std::make_shared<RelayCall>(context_, url, request, offset);
@@ -126,6 +109,27 @@ void StreamClient::SendRelayCall(const CallAttempt& attempt, const StreamCall& c
                         self->ScheduleTimer();
                       }
                     });
+}
+
+bool StreamClient::SendMediaStop(const CallAttempt& attempt, const UrlParts& url,
+                                 const HttpRequest& request) {
+  // The reply to a play has media if the viewer stopped after the request.
+  std::optional<MediaConnection>& media = reply_media_ ? reply_media_ : closed_media_;
+  if (!media || !media->has_response_begun() ||
+      SplitUrlOrEmpty(reply_media_ ? location_ : media_location_).address != url.address) {
+    return false;
+  }
+  media_stop_ = std::make_shared<MediaStop>(context_, *std::exchange(media, std::nullopt));
+  return media_stop_->Start(
+      FormatRequestHeader(request, url.address, GetPathPrefix(url)) + request.body, attempt.timeout,
+      [client = weak_from_this(), attempt](const Status& status) {
+        const auto self = client.lock();
+        if (!self) return;
+        self->media_stop_.reset();
+        self->HandleResponse(attempt,
+                             status ? Result<HttpResponse>(MakeEmptyResponse()) : status.error());
+        self->ScheduleTimer();
+      });
 }
 
 void StreamClient::HandleRelayResponse(const CallAttempt& attempt, const UrlParts& url,
@@ -257,7 +261,7 @@ void StreamClient::SendRelayHeartbeat() {
 void StreamClient::CloseMedia() {
   connector_.reset();
   SetPolling(false);
-  connection_.reset();
+  closed_media_ = std::exchange(connection_, std::nullopt);
 }
 
 Bytes StreamClient::DiscardPartialHeader() {
@@ -332,6 +336,7 @@ void StreamClient::DeliverBody(const MediaRead& read, Instant now) {
 }
 
 void StreamClient::ScheduleTimer() {
+  closed_media_.reset();
   if (core_.is_finished()) {
     if (!std::exchange(has_reported_finish_, true)) observer_.HandleFinished();
     return;

@@ -8,6 +8,7 @@
 #include "client/core/client_core.h"
 #include "client/driver/client_context.h"
 #include "client/driver/media_connection.h"
+#include "client/driver/media_stop.h"
 #include "client/driver/relay_call.h"
 #include "client/driver/relay_connector.h"
 #include "protocol/api_codec.h"
@@ -64,6 +65,8 @@ class StreamClient final : public std::enable_shared_from_this<StreamClient>,
   std::optional<StreamSocket> DetachSocket();
 
   const ClientCore& core() const { return core_; }
+  // No other client uses it. Null without TLS.
+  const TlsContext* play_tls() const { return ticket_tls_.get(); }
 
  private:
   struct PendingRelayCall {
@@ -90,13 +93,13 @@ class StreamClient final : public std::enable_shared_from_this<StreamClient>,
                                   std::shared_ptr<HttpClient> http_client, std::string url,
                                   CallAttempt attempt, HttpRequest request,
                                   HttpCallOptions options);
-  void SendAttempt(const CallAttempt& attempt, const StreamCall& call);
+  // Returns false if no media connection to the server of `url` can carry `request`.
+  bool SendMediaStop(const CallAttempt& attempt, const UrlParts& url, const HttpRequest& request);
   void SendRelayCall(const CallAttempt& attempt, const StreamCall& call);
   void HandleRelayResponse(const CallAttempt& attempt, const UrlParts& url,
                            Result<RelayResponse> response);
   void HandleResponse(const CallAttempt& attempt, const Result<HttpResponse>& response);
   const std::string& GetServerUrl(const CallServer& server) const;
-  bool HasIdleConnection(const CallServer& server) const;
   // Null if no idle connection to the server of `url` is younger than `max_age`.
   std::shared_ptr<RelayConnector> TakeIdleConnection(const UrlParts& url, Duration max_age);
   // Such an idle connection, or else a new one.
@@ -118,11 +121,10 @@ class StreamClient final : public std::enable_shared_from_this<StreamClient>,
   std::optional<MediaConnection> connection_;
   std::unique_ptr<FrameParser> frame_parser_;
   bool applies_backpressure_;
-  bool has_sent_play_ = false;
   bool is_polling_ = false;
   bool has_reported_finish_ = false;
   Instant timer_expiry_ = Instant::max();
-  std::shared_ptr<const TlsContext> ticket_tls_;  // Of plays, and of calls to controllers.
+  std::shared_ptr<const TlsContext> ticket_tls_;  // Of plays, stops, and calls to controllers.
   std::shared_ptr<HttpClient> http_client_;       // Shared with the calls in progress.
   const std::string region_;
   StreamCredentials credentials_;
@@ -133,8 +135,11 @@ class StreamClient final : public std::enable_shared_from_this<StreamClient>,
   std::vector<PendingRelayCall> relay_calls_;
   std::vector<std::shared_ptr<RelayConnector>> idle_connections_;  // To relays; oldest first.
   std::optional<MediaConnection> reply_media_;  // Of the reply that the core is handling.
-  std::string location_;                        // Of the last successful reply to a current call.
-  std::string media_location_;                  // Of the last OpenMedia, or else the heartbeat_url.
+  // From CloseMedia to the next ScheduleTimer, because a stop may follow.
+  std::optional<MediaConnection> closed_media_;
+  std::shared_ptr<MediaStop> media_stop_;
+  std::string location_;        // Of the last successful reply to a current call.
+  std::string media_location_;  // Of the last OpenMedia, or else the heartbeat_url.
 };
 
 }  // namespace wavelength

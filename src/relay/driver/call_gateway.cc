@@ -75,8 +75,8 @@ Task<HttpResponse> CallGateway::ForwardCall(CallClass call_class, ServerRequest&
     return MakeOverloadResponse("the client has closed its connection");
   };
   if (!IsFreshWrite(request)) {
-    const bool is_abandoned = co_await request.CheckAbandonment();
-    if (is_abandoned) co_return make_abandonment_response();
+    const bool has_left = co_await request.CheckAbandonment();
+    if (has_left) co_return make_abandonment_response();
   }
   // A request that can start a stream needs a key, because it may be sent to two leaders.
   if (call_class != CallClass::kStream && request.headers.Get("Idempotency-Key").empty()) {
@@ -87,11 +87,35 @@ Task<HttpResponse> CallGateway::ForwardCall(CallClass call_class, ServerRequest&
   message.set_peer_ip(request.peer_ip);
   message.set_round_trip_us(request.GetRoundTrip() / 1us);
   message.set_arrival_time_us(ToMicroseconds(ReadClock() - request.GetAge()));
+  std::function<bool()> is_abandoned = [&request] { return request.IsAbandoned(); };
+  std::optional<HttpResponse> response =
+      co_await ExecuteCall(call_class, std::move(message), std::move(is_abandoned));
+  if (!response) co_return make_abandonment_response();
+  co_return *std::move(response);
+}
+
+void CallGateway::PostStreamCall(const HttpRequest& request, const std::string& peer_ip,
+                                 ResponseHandler handler) {
+  pb::RelayedRequest message = EncodeRelayedRequest(request);
+  message.set_peer_ip(peer_ip);
+  message.set_arrival_time_us(ToMicroseconds(ReadClock()));
+  SpawnTask(loop_.executor(), ExecuteStreamCall(std::move(message), std::move(handler)));
+}
+
+Task<> CallGateway::ExecuteStreamCall(pb::RelayedRequest message, ResponseHandler handler) {
+  const std::optional<HttpResponse> response =
+      co_await ExecuteCall(CallClass::kStream, std::move(message), nullptr);
+  handler(*response);
+}
+
+Task<std::optional<HttpResponse>> CallGateway::ExecuteCall(CallClass call_class,
+                                                           pb::RelayedRequest message,
+                                                           std::function<bool()> is_abandoned) {
   PendingCall call(*this, call_class, std::move(message));
   while (true) {
     const bool is_complete = co_await call.completed.Wait(kPollInterval);
     if (is_complete) co_return std::move(call.response);
-    if (request.IsAbandoned()) co_return make_abandonment_response();
+    if (is_abandoned && is_abandoned()) co_return std::nullopt;
     const std::lock_guard lock(mutex_);
     forwarder_.ExpireCalls(ReadClock());
   }

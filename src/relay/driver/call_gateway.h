@@ -1,5 +1,6 @@
 #pragma once
 
+#include <functional>
 #include <memory>
 #include <mutex>
 #include <unordered_map>
@@ -11,6 +12,7 @@
 #include "net/http_router.h"
 #include "net/rpc_connection.h"
 #include "protocol/node.pb.h"
+#include "protocol/relayed_call.pb.h"
 #include "relay/core/call_forwarder.h"
 
 namespace wavelength {
@@ -26,6 +28,11 @@ class CallGateway final : CallForwarderEffects {
 
   // Returns a controller's response to `request`, or a refusal.
   Task<HttpResponse> ForwardCall(CallClass call_class, ServerRequest& request);
+  // The same for a call about an admitted stream that no HTTP server has received. `handler` is
+  // called on the gateway's thread.
+  using ResponseHandler = std::function<void(const HttpResponse&)>;
+  void PostStreamCall(const HttpRequest& request, const std::string& peer_ip,
+                      ResponseHandler handler);
 
   // The relay has accepted a command of `controller`.
   void HandleLeaderCommand(const ControllerConfig& controller);
@@ -36,6 +43,10 @@ class CallGateway final : CallForwarderEffects {
  private:
   struct PendingCall;
 
+  // Absent once `is_abandoned`, which may be empty, has returned true.
+  Task<std::optional<HttpResponse>> ExecuteCall(CallClass call_class, pb::RelayedRequest message,
+                                                std::function<bool()> is_abandoned);
+  Task<> ExecuteStreamCall(pb::RelayedRequest message, ResponseHandler handler);
   Task<> MaintainConnection(size_t controller_index);
   // Returns whether the controller accepted the connection.
   Task<bool> RunConnection(size_t controller_index, StreamSocket socket);

@@ -84,7 +84,9 @@ Status RelayServer::StartWorkers(const RelayConfig& config) {
   for (size_t index = 0; index < worker_count; ++index) {
     const RelayCoreOptions options{index, worker_count,
                                    std::hash<std::string>{}(config.name) + index};
-    workers_.push_back(std::make_unique<RelayWorker>(options, *node_, resources_, memory_));
+    workers_.push_back(
+        std::make_unique<RelayWorker>(options, *node_, resources_, memory_,
+                                      std::bind_front(&RelayServer::HandleMediaStop, this)));
   }
   return {};
 }
@@ -169,11 +171,19 @@ Task<HttpResponse> RelayServer::HandleViewerCall(const ViewerRoute& route, Serve
   co_return HttpResponse();
 }
 
+// Any reply but 204 resets the connection, and the viewer then repeats its stop on a new one.
+void RelayServer::HandleMediaStop(const HttpRequest& request,
+                                  const std::shared_ptr<ViewerConnection>& connection) {
+  gateway_->PostStreamCall(request, connection->peer_ip(), [connection](const HttpResponse& reply) {
+    if (reply.status == 204) connection->ConfirmStop();
+  });
+}
+
 void RelayServer::ServeMedia(ServerRequest& request, const MediaRequest& media_request,
                              HttpHeaders call_fields) {
   const ViewerConnection::Options options{media_request.is_head, request.is_http_1_0,
                                           resources_.max_transfer_size() / 2,
-                                          !CanLimitRetransmissionTimeout()};
+                                          !CanLimitRetransmissionTimeout(), request.peer_ip};
   auto connection = std::make_shared<ViewerConnection>(request.TakeSocket(), options,
                                                        node_->GetMeter(LinkDirection::kEgress),
                                                        std::move(call_fields));

@@ -30,6 +30,8 @@ class RelayServer {
   void HandleCommand(const CommandHandle& command);
   HttpResponse HandleMediaRequest(ServerRequest& request);
   Task<HttpResponse> HandleViewerCall(const ViewerRoute& route, ServerRequest& request);
+  void HandleMediaStop(const HttpRequest& request,
+                       const std::shared_ptr<ViewerConnection>& connection);
   // Takes the connection of `request`. The response also has `call_fields`.
   void ServeMedia(ServerRequest& request, const MediaRequest& media_request,
                   HttpHeaders call_fields = {});

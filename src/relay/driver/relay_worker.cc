@@ -12,9 +12,10 @@ constexpr uint64_t kFirstOriginTag = uint64_t{1} << 63;
 }  // namespace
 
 RelayWorker::RelayWorker(const RelayCoreOptions& options, DataNode& node, RelayResources& resources,
-                         const PoolMemory& memory)
+                         const PoolMemory& memory, StopHandler handle_stop)
     : node_(node),
       memory_(memory),
+      handle_stop_(std::move(handle_stop)),
       core_(options, resources, *this),
       thread_("relay-worker", *this) {
   thread_.Post([this](Instant) { node_.load_meter().AddCallingThread(); });
@@ -130,7 +131,13 @@ void RelayWorker::HandleViewerEvents(ViewerConnectionId viewer, uint32_t events,
     return core_.HandleViewerClosed(viewer, now, entry->second->PollBacklog().acknowledgement_age);
   }
   // OpenSSL ends a session that reads a FIN without a close_notify.
-  if ((events & (EPOLLIN | EPOLLRDHUP)) == EPOLLIN) entry->second->DiscardInput();
+  if ((events & (EPOLLIN | EPOLLRDHUP)) == EPOLLIN) {
+    if (const std::optional<HttpRequest> stop = entry->second->ReadInput()) {
+      const std::shared_ptr<ViewerConnection> connection = entry->second;
+      core_.HandleViewerClosed(viewer, now);
+      return handle_stop_(*stop, connection);
+    }
+  }
   entry->second->WritePendingOutput();
   ScheduleWindowPoll(viewer, *entry->second);
   core_.HandleViewerWritable(viewer, now);

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <deque>
+#include <functional>
 #include <memory>
 #include <mutex>
 #include <string>
@@ -27,8 +28,12 @@ struct RelayWorkerStatus {
 // outlive it, and `node` must be stopped before it is destroyed.
 class RelayWorker final : RelayEffects, WorkerThread::Handler {
  public:
+  // Called on the worker's thread with a stop and its connection, which the worker has released.
+  using StopHandler =
+      std::function<void(const HttpRequest&, const std::shared_ptr<ViewerConnection>&)>;
+
   RelayWorker(const RelayCoreOptions& options, DataNode& node, RelayResources& resources,
-              const PoolMemory& memory);
+              const PoolMemory& memory, StopHandler handle_stop);
 
   void PostCommand(CommandHandle command);
   void PostRequest(std::shared_ptr<ViewerConnection> connection, const MediaRequest& request);
@@ -69,6 +74,7 @@ class RelayWorker final : RelayEffects, WorkerThread::Handler {
 
   DataNode& node_;
   const PoolMemory& memory_;
+  const StopHandler handle_stop_;
   RelayCore core_;
   std::unordered_map<ViewerConnectionId, std::shared_ptr<ViewerConnection>> viewers_;
   DeadlineQueue<ViewerConnectionId> window_polls_;

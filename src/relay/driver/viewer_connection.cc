@@ -7,6 +7,7 @@
 #include <array>
 
 #include "relay/driver/media_http.h"
+#include "relay/driver/stop_parser.h"
 
 namespace wavelength {
 namespace {
@@ -143,11 +144,19 @@ Instant ViewerConnection::GetWindowPollTime() const {
                                     kMaxWindowPollInterval);
 }
 
-void ViewerConnection::DiscardInput() {
-  if (input_read_count_ == kMaxInputReadCount) return;
+std::optional<HttpRequest> ViewerConnection::ReadInput() {
+  if (input_read_count_ == kMaxInputReadCount) return std::nullopt;
   ++input_read_count_;
-  std::array<char, 1024> buffer{};
-  socket_.Read(buffer);
+  std::array<char, kMaxStopRequestSize> buffer{};
+  const IoResult result = socket_.Read(buffer);
+  if (result.status != IoStatus::kOk || input_.size() == kMaxStopRequestSize) return std::nullopt;
+  input_.append(buffer.data(), std::min(result.size, kMaxStopRequestSize - input_.size()));
+  return ParseStopRequest(input_);
+}
+
+void ViewerConnection::ConfirmStop() {
+  SetResetOnClose(descriptor(), false);
+  socket_.ShutdownWrite();
 }
 
 Bytes ViewerConnection::CopyToPendingOutput(const PoolMemory& memory, BufferRange range) {

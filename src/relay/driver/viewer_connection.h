@@ -1,5 +1,6 @@
 #pragma once
 
+#include <optional>
 #include <string>
 #include <string_view>
 
@@ -7,6 +8,7 @@
 #include "node/driver/bbr_restarter.h"
 #include "node/driver/tcp_options.h"
 #include "node/driver/traffic_meter.h"
+#include "protocol/http_message.h"
 #include "relay/core/relay_effects.h"
 #include "relay/driver/pool_memory.h"
 
@@ -23,6 +25,7 @@ class ViewerConnection {
     // Writes nothing beyond the viewer's window, so that TCP sends keepalives while it is closed.
     // For a kernel that cannot limit the interval of window probes.
     bool writes_within_window = false;
+    std::string peer_ip;
   };
 
   // The response also has `call_fields`.
@@ -30,6 +33,7 @@ class ViewerConnection {
                    HttpHeaders call_fields = {});
 
   int descriptor() const { return socket_.descriptor(); }
+  const std::string& peer_ip() const { return options_.peer_ip; }
 
   void RefuseRequest(MediaRefusal refusal, std::string_view relay);
   void BeginResponse(const MediaResponse& response, std::string_view relay);
@@ -50,8 +54,12 @@ class ViewerConnection {
   bool awaits_window() const { return awaits_window_; }
   Instant GetWindowPollTime() const;
 
-  // Reads what the viewer sends after its request, such as a TLS KeyUpdate.
-  void DiscardInput();
+  // Reads what the viewer sends after its request, such as a TLS KeyUpdate. Returns the stream's
+  // stop once that is complete, and discards anything else.
+  std::optional<HttpRequest> ReadInput();
+  // Ends the connection in order and without a last chunk, which tells the viewer that the leader
+  // has executed its stop.
+  void ConfirmStop();
 
   ViewerBacklog PollBacklog();
 
@@ -77,6 +85,7 @@ class ViewerConnection {
   bool awaits_window_ = false;
   Instant write_time_;  // Only with Options::writes_within_window.
   int input_read_count_ = 0;
+  std::string input_;  // At most kMaxStopRequestSize bytes.
   bool is_chunked_ = false;
   bool is_half_closed_ = false;
   Instant response_time_;

@@ -1,6 +1,7 @@
 #include "testbed/bench/load_processes.h"
 
 #include <deque>
+#include <thread>
 
 #include "base/file.h"
 #include "scenario/request_source.h"
@@ -15,6 +16,8 @@ constexpr double kPlaysPerSecondPerProcess = 1000;
 constexpr Rate kRatePerProcess = 2_Gbps;
 // The factor by which handshakes and decryption raise a process's CPU time.
 constexpr double kTlsCostFactor = 5;
+// Each process polls its sockets, so processes beyond the CPU count cost time and add no capacity.
+constexpr double kMinProcessCountLimit = 32;
 constexpr Duration kExitTimeout = 60s;
 
 std::string FormatProcessName(int index) { return fmt::format("viewers-{}", index); }
@@ -46,8 +49,9 @@ int ChooseLoadProcessCount(const PeakLoad& load, bool uses_tls) {
   const double core_count = std::max(load.plays_per_second / kPlaysPerSecondPerProcess,
                                      load.media_rate / kRatePerProcess) *
                             (uses_tls ? kTlsCostFactor : 1);
-  return static_cast<int>(
-      std::ceil(std::max({1.0, load.viewer_count / kViewersPerProcess, core_count})));
+  const double limit = std::max<double>(kMinProcessCountLimit, std::thread::hardware_concurrency());
+  return static_cast<int>(std::ceil(
+      std::max({1.0, load.viewer_count / kViewersPerProcess, std::min(core_count, limit)})));
 }
 
 Result<std::filesystem::path> WritePortableScenario(Scenario scenario,

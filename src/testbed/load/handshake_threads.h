@@ -1,5 +1,7 @@
 #pragma once
 
+#include <functional>
+
 #include "net/event_loop.h"
 #include "net/tls.h"
 
@@ -11,7 +13,9 @@ namespace wavelength {
 class HandshakeThreads {
  public:
   // `shared_tls` is that of the ClientContext. A StreamClient uses it only after its admission.
-  explicit HandshakeThreads(const TlsContext* shared_tls);
+  // `handle_connection` is called before each handshake of a new viewer, on the connecting thread.
+  HandshakeThreads(const TlsContext* shared_tls,
+                   std::function<void(const TlsContext&)> handle_connection);
   ~HandshakeThreads();
 
   Executor new_viewer_executor() const { return new_viewer_loop_.executor(); }

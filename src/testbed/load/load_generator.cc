@@ -114,11 +114,11 @@ Status RunLoad(const LoadOptions& options) {
   if (!options.output_file.empty())
     WL_RETURN_IF_ERROR(population.history.Open(options.output_file));
 
-  const HandshakeThreads handshake_threads(population.context.access.tls.get());
+  const HandshakeThreads handshake_threads(
+      population.context.access.tls.get(),
+      std::bind_front(&PlayStarter::HandleConnection, &population.play_starter));
   if (population.context.access.tls) {
     population.play_starter.set_handshake_executor(handshake_threads.new_viewer_executor());
-    population.context.defer_play_attempt =
-        std::bind_front(&PlayStarter::DeferAttempt, &population.play_starter);
   }
   const Executor executor = population.context.loop.executor();
   population.relays_by_region.resize(options.scenario.topology.region_count);

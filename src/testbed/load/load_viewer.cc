@@ -32,8 +32,11 @@ void LoadViewer::SendPlay(Duration scheduled_time) {
   client_ = std::make_shared<StreamClient>(population_.context, options,
                                            static_cast<StreamObserver&>(*this));
   recorder_.SetCommandTime(scheduled_time);
-  population_.play_starter.StartPlay([client = std::weak_ptr(client_)] {
-    if (const auto self = client.lock()) self->ExecuteCommand(&ClientCore::Start);
+  population_.play_starter.StartPlay([client = std::weak_ptr(client_)]() -> const TlsContext* {
+    const auto self = client.lock();
+    if (!self) return nullptr;
+    self->ExecuteCommand(&ClientCore::Start);
+    return self->play_tls();
   });
 }
 

@@ -6,55 +6,58 @@
 namespace wavelength {
 namespace {
 
-// At about 1 ms each, the handshakes of a batch take less than a tenth of a play's hedge delay.
-constexpr int kMaxBatchSize = 32;
-// A handshake passes the thread's queue twice. With a shorter wait there, a hedge is due to its
-// first attempt's server and not to that queue.
-constexpr Duration kMaxQueueTimeForHedges = 50ms;
-// However slow the thread is, the plays of a failed relay continue after this time.
-constexpr Duration kMaxAttemptDelay = 2s;
+// A play's first hedge is due before this. One that still has no TCP connection leaves the window,
+// so that the other plays are sent although its servers are unreachable.
+constexpr Duration kConnectTimeout = 500ms;
+constexpr Duration kExpiryInterval = 100ms;
 
 Task<> DoNothing() { co_return; }
 
-template <typename Function>
-Function TakeFirst(std::deque<Function>& queue) {
-  Function function = std::move(queue.front());
-  queue.pop_front();
-  return function;
-}
-
 }  // namespace
 
-void PlayStarter::StartPlay(std::function<void()> start_play) {
-  if (batch_size_ == kMaxBatchSize) return waiting_plays_.push_back(std::move(start_play));
-  if (handshake_executor_ && ++batch_size_ == kMaxBatchSize) AwaitHandshakeThread();
-  start_play();
+void PlayStarter::set_handshake_executor(Executor executor) {
+  handshake_executor_ = std::move(executor);
+  SpawnTask(executor_, ExpireConnectingPlays());
 }
 
-void PlayStarter::DeferAttempt(std::function<bool()> send_attempt) {
-  waiting_attempts_.push_back({std::move(send_attempt), ReadClock()});
-  AwaitHandshakeThread();
+void PlayStarter::StartPlay(std::function<const TlsContext*()> start_play) {
+  waiting_plays_.push_back(std::move(start_play));
+  StartWaitingPlays();
 }
 
-void PlayStarter::AwaitHandshakeThread() {
-  if (!std::exchange(is_awaiting_thread_, true)) SpawnTask(executor_, SendNextBatch());
+void PlayStarter::StartWaitingPlays() {
+  while (!waiting_plays_.empty() && connecting_plays_.size() < window_.size()) {
+    const auto start_play = std::move(waiting_plays_.front());
+    waiting_plays_.pop_front();
+    const TlsContext* tls = start_play();
+    if (tls && handshake_executor_) connecting_plays_.push_back({tls, ReadClock()});
+  }
 }
 
-Task<> PlayStarter::SendNextBatch() {
-  const Instant start_time = ReadClock();
+void PlayStarter::HandleConnection(const TlsContext& tls) {
+  const auto play = std::ranges::find(connecting_plays_, &tls, &ConnectingPlay::tls);
+  if (play == connecting_plays_.end()) return;
+  play->tls = nullptr;
+  SpawnTask(executor_, AwaitHandshakeThread(play));
+}
+
+Task<> PlayStarter::AwaitHandshakeThread(ConnectingPlays::iterator play) {
   co_await boost::asio::co_spawn(handshake_executor_, DoNothing(), boost::asio::use_awaitable);
-  const Instant now = ReadClock();
-  is_awaiting_thread_ = false;
-  batch_size_ = 0;
-  const bool has_caught_up = now - start_time < kMaxQueueTimeForHedges && waiting_plays_.empty();
-  while (!waiting_attempts_.empty() && batch_size_ < kMaxBatchSize &&
-         (has_caught_up || now - waiting_attempts_.front().time >= kMaxAttemptDelay)) {
-    if (TakeFirst(waiting_attempts_).send()) ++batch_size_;
+  window_.AddSample(ReadClock() - play->start_time, !waiting_plays_.empty());
+  connecting_plays_.erase(play);
+  StartWaitingPlays();
+}
+
+Task<> PlayStarter::ExpireConnectingPlays() {
+  while (true) {
+    co_await SleepFor(kExpiryInterval);
+    const Instant now = ReadClock();
+    const size_t expired_count = connecting_plays_.remove_if([&](const ConnectingPlay& play) {
+      return play.tls != nullptr && now - play.start_time >= kConnectTimeout;
+    });
+    for (size_t index = 0; index < expired_count; ++index) window_.AddTimeout();
+    StartWaitingPlays();
   }
-  while (!waiting_plays_.empty() && batch_size_ < kMaxBatchSize) {
-    StartPlay(TakeFirst(waiting_plays_));
-  }
-  if (!waiting_attempts_.empty() || batch_size_ == kMaxBatchSize) AwaitHandshakeThread();
 }
 
 }  // namespace wavelength
