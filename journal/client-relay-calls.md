@@ -69,9 +69,21 @@ the hedges doubled the thread's work. The last two changes were not measured apa
 | First version | Effect | Now |
 |---|---|---|
 | The hedge delay of a locate was that for a kept connection | On `rural`, failovers hedged just before their reply | It includes the handshakes |
-| The question about a silence and the locate shared one connection | On `rural` the question still held it at the timeout, so the locate began new handshakes. Two seeds of about 400 with single faults missed the failover target by 13 and 43 ms | A distant client opens two |
-| The first reply always won | A hedge's redirect overtook the first attempt's media by 9 ms, and the client reset that connection: 0.79 s instead of about 0.47 s | It waits 75 ms + 2 R |
+| The question about a silence and the locate shared one connection | On `rural` the question still held it at the timeout, so the locate began new handshakes. Two of a few hundred seeds with single faults missed the failover target by 13 and 43 ms | A distant client opens two |
+| The first reply always won | A hedge's redirect overtook the first attempt's media by 9 ms, and the client reset that connection: the first frame took 0.79 s, although the media had left at 0.45 s | It waits 75 ms + 2 R |
 | A play past its deadline cancelled its retry and waited for its last attempt | That attempt's timeout extended the deadline, with no retry scheduled. Three of 500 seeds hung | The next failure schedules one |
+
+## Unseen seeds
+
+| Build | Seeds | Failed |
+|---|---|---|
+| The first version | 2,000 of any kind | 0 |
+| With the changes above | 2,500 of any kind | 3: one failover took 0.682 s against 0.68 s, and decisions paused for 1.72 and 1.74 s against 1.6 s |
+| The same | 1,000 with single faults on `rural` | 1: a failover took 1.13 s against 0.98 s |
+| 0.3.0 | The same 1,000 | 0 |
+
+In both pauses the leader heard no relay, and held a hedged play for a second before it refused it. That hold allowed for the hedge delay, but not for the hedge's
+new connection to a relay. It is now 225 ms shorter for such a play.
 
 ## Not done, in order of gain
 
@@ -79,5 +91,5 @@ the hedges doubled the thread's work. The last two changes were not measured apa
    that has queued the call would halve the handshakes.
 2. **Seeks.** A spare connection to the stream's relay would make a seek 44 ms instead of 84 on `regional`, for a second handshake and descriptor for each viewer. Opening
    it only after a viewer's first seek would serve scrubbing at little cost.
-3. **A leader that hears no relay** holds a play at both relays, and the attempt at a controller follows only after 1.84 s. The refusal then takes about 3 s instead of 1.2 s. One of about 400
+3. **A leader that hears no relay** holds a play at both relays, and the attempt at a controller follows only after 1.84 s. The refusal then takes about 3 s instead of 1.2 s. One of a few hundred
    seeds with single faults on `rural` failed its bound on pauses of decisions that way. A relay that repeats its calls at the standby when the leader falls silent would shorten it.

@@ -16,6 +16,10 @@ constexpr Duration kMaxProbeWait = 1500ms - 900ms;
 // A play that a standby has held through a takeover can be a hedged attempt, which its client sent
 // 0.42 s after the first. The decision itself takes the rest.
 constexpr Duration kMaxPlayAge = 1500ms - 420ms - 80ms;
+// A hedged attempt through a relay has crossed that relay's queue in three round trips. While the
+// leader hears no relay of the region, its refusal is the only decision, and is due that much
+// sooner.
+constexpr Duration kMaxRelayPathDelay = (kHandshakeRoundTripCount + 1) * kMaxQueueDelay;
 // A burst's plays are queued at once, for long enough that all of the waiting ones are retried.
 constexpr Duration kBurstDuration = 100ms;
 // How long another call is retried while a node does not answer, or its change awaits a probe.
@@ -625,8 +629,11 @@ void CallHandler::HandleRefusal(CallId id, const Refusal& refusal) {
        IsFullyProbed(refusal, context_.state.shared_links()))) {
     return RefuseCall(id, std::move(problem));
   }
+  const bool is_from_unheard_relay =
+      is_play && !open->call.asked_relay.empty() && LacksRelay(context_, open->call, entry);
   const Duration timeout =
-      is_play ? kMaxPlayAge - open->call.forwarding_delay
+      is_play ? kMaxPlayAge - open->call.forwarding_delay -
+                    (is_from_unheard_relay ? kMaxRelayPathDelay : 0s)
               : kStreamRetryTimeout + GetOriginDetectionDelay(context_, entry, open->arrival_time);
   RetryOrRefuse(id, timeout, std::move(problem));
 }
