@@ -21,6 +21,10 @@ constexpr Duration kMinRetryAfter = 1s;
 // Longer than the interval at which a waiting play is retried.
 constexpr Duration kSpareRequestLifetime = 100ms;
 
+// Thousands of viewers can wait for windows, and each search tries every plan option. So a search
+// is repeated after a quarter of the wait so far, and at least this often.
+constexpr Duration kMaxWindowViewerBackoff = 5s;
+
 // Leaves `renditions` unset.
 PlannedStream MakeStream(Ledger& ledger, StreamId id, std::shared_ptr<const PlacedTitle> title,
                          const pb::StreamRequest& request) {
@@ -90,6 +94,7 @@ std::optional<WaiterKind> ClassifyRefusedViewer(const Reservation& reservation,
                                                      : std::nullopt;
   }
   if (!reservation.has_path()) return WaiterKind::kReturningViewer;
+  if (!reservation.cohort.is_whole() && !reservation.send) return WaiterKind::kWindowViewer;
   // The claim of a viewer that waits for a cache fill must not delay that fill.
   return reservation.is_cached() && !reservation.send ? WaiterKind::kCacheFill
                                                       : WaiterKind::kFailover;
@@ -277,6 +282,12 @@ PlanOutcome Planner::ContinueStream(const StreamProgress& progress,
                                          progress.acknowledged_offset.count(), end_offset.count()),
                    .stream_size = end_offset};
   }
+  if (const StreamTableEntry& entry = state.streams.GetEntry(stream.id);
+      now < entry.next_resume_time) {
+    AwaitRendition(state.ledger, stream, stream.renditions.lowest, entry.awaited_link,
+                   WaiterKind::kWindowViewer);
+    return MakeRefusal({RefusalReason::kNoCapacity, entry.awaited_link});
+  }
   // Resumes would take all of a recovered link, so they wait for the next maintenance of the fills.
   if (stream.reservation.state == pb::STREAM_SUSPENDED) {
     if (const auto link = state.cache_policy.FindLinkWithRestartableFill()) {
@@ -305,6 +316,12 @@ PlanOutcome Planner::ContinueStream(const StreamProgress& progress,
   // The viewer will ask again.
   if (const auto kind = ClassifyRefusedViewer(stream.reservation, *shortage)) {
     AwaitRendition(state.ledger, stream, stream.renditions.lowest, *shortage->resource, *kind);
+    if (kind == WaiterKind::kWindowViewer) {
+      StreamTableEntry& entry = state.streams.GetEntry(stream.id);
+      entry.next_resume_time =
+          now + std::min((now - stream.reservation.planned_at) / 4, kMaxWindowViewerBackoff);
+      entry.awaited_link = *shortage->resource;
+    }
   }
   return MakeRefusal(*shortage);
 }

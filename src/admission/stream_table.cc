@@ -220,6 +220,7 @@ Reservation StreamTable::ExchangeReservation(StreamTableEntry& entry, Reservatio
   }
   cache_.CountReservation(stream, 1);
   listener_(stream, 1);
+  entry.next_resume_time = {};
   entry.path = stream.reservation.path;
   entry.has_path = stream.reservation.has_path();
   entry.is_playing = stream.reservation.send.has_value();

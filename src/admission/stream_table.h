@@ -38,6 +38,9 @@ struct StreamTableEntry {
   LedgerTime next_repair_time{};
   LedgerTime next_replan_time{};
   LedgerTime next_absorption_time{};
+  // Of a paused stream that has left its window: until then, its resumes are refused for that link.
+  LedgerTime next_resume_time{};
+  ResourceId awaited_link;
   LedgerTime next_move_time{};  // To another origin, for the sake of a cache fill.
   // Since when its cache fill cannot supply its whole schedule, and no origin has capacity for it.
   LedgerTime fill_shortage_time = LedgerTime::max();

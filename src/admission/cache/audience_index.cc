@@ -15,7 +15,8 @@ void AudienceIndex::CountReservation(const PlannedStream& stream, int sign) {
       Cohort::FromClockOrigin(reservation.GetClockOriginAt(reservation.planned_at),
                               Audience::kBinDuration)
           .start_time;
-  if ((audience.viewer_counts[bin] += sign) == 0) audience.viewer_counts.erase(bin);
+  audience.viewer_counts[bin] += sign;
+  if (audience.viewer_counts[bin] == 0) audience.viewer_counts.erase(bin);
   audience.viewer_count += sign;
   if (sign > 0 && audience.viewer_count == kMinViewerCount) large_keys_.insert(key);
   if (sign < 0 && audience.viewer_count == kMinViewerCount - 1) large_keys_.erase(key);

@@ -18,8 +18,8 @@ WaiterClaim WaitList::SumClaimsAhead(WaiterKind kind) const {
 std::optional<ClosureReason> WaitList::FindFirstReason() const {
   using enum ClosureReason;
   constexpr std::array<std::optional<ClosureReason>, kKindCount> kReasons{
-      kReturningViewer, kCacheFill,    kReturningViewer, std::nullopt,
-      kCacheFill,       kReprotection, kCacheFill,       kUpgrade};
+      kReturningViewer, kCacheFill, kReturningViewer, std::nullopt, kCacheFill,
+      kReprotection,    kCacheFill, kCacheFill,       kUpgrade};
   for (size_t index = 0; !empty() && index < kKindCount; ++index) {
     if (counts_[index] > 0 && kReasons[index]) return kReasons[index];
   }

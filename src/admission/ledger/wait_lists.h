@@ -21,8 +21,10 @@ enum class WaiterKind : uint8_t {
   kStoppedFill,
   kBackup,     // Also a move from a cache fill to an origin, above the lowest rendition.
   kCacheFill,  // Also a viewer that waits for one.
-  kUpgrade,    // Also a resume above the lowest rendition.
-  kPlay,       // AdmissionQueue orders these among themselves.
+  // It has left its window by a seek or a pause. The windows that it waits for precede it.
+  kWindowViewer,
+  kUpgrade,  // Also a resume above the lowest rendition.
+  kPlay,     // AdmissionQueue orders these among themselves.
 };
 
 // What must be free on a resource before a waiter is certain to fit.

@@ -41,9 +41,11 @@ WaiterKind ClassifyChange(const PlannedStream& stream, const Reservation& draft,
   if (former.state == pb::STREAM_SUSPENDED) {
     return is_lowest || priority > Priority::kChange ? kReturningViewer : kUpgrade;
   }
-  // The windows that would serve such a seek or resume must not wait for its capacity.
-  if (!former.cohort.is_whole() && !draft.is_cached() && priority <= Priority::kChange)
-    return kUpgrade;
+  const bool is_interrupted = former.send && draft.GetStartPoint().offset > 0_B;
+  if (!former.cohort.is_whole() && !draft.is_cached() && !is_interrupted &&
+      priority != Priority::kUpgrade) {
+    return kWindowViewer;
+  }
   // The refusal of such a move costs only quality, because the lowest rendition is cached too.
   const bool leaves_cache = former.is_cached() && !draft.is_cached() && !is_lowest;
   if (priority == Priority::kUpgrade) return kUpgrade;
