@@ -141,7 +141,10 @@ std::optional<Rate> DropDetector::EvaluateMeasurement(Rate limit) {
   const Instant end_time = std::exchange(measurement_, std::nullopt)->slots.back().end_time;
   if (!is_drop) return std::nullopt;
   busy_start_time_ = end_time;
-  return fit.rate;
+  // A limit that is too high by more than the slack leaves the link overcommitted, and one that is
+  // too low only rises after a test. So an uneven count lowers the result by its likely error.
+  const double margin = ToSeconds(fit.counting_error - kMinCountingError) / ToSeconds(2 * duration);
+  return fit.rate.ScaleBy(1 - std::min(margin, kMaxRelativeError));
 }
 
 bool DropDetector::HasLongBacklog(Rate limit) const {
