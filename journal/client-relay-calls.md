@@ -81,6 +81,7 @@ the hedges doubled the thread's work. The last two changes were not measured apa
 | With the changes above | 2,500 of any kind | 3: one failover took 0.682 s against 0.68 s, and decisions paused for 1.72 and 1.74 s against 1.6 s |
 | The same | 1,000 with single faults on `rural` | 1: a failover took 1.13 s against 0.98 s |
 | 0.3.0 | The same 1,000 | 0 |
+| With the shorter hold below | 2,500 others of any kind | 0 |
 
 In both pauses the leader heard no relay, and held a hedged play for a second before it refused it. That hold allowed for the hedge delay, but not for the hedge's
 new connection to a relay. It is now 225 ms shorter for such a play.
