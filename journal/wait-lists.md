@@ -43,8 +43,8 @@ The gain in plays beside a few waiters has only a unit test, and the stream list
 ## Remaining steps
 
 1. Waiters still poll: `PathRepair` and `BatchReplanner` scan the table twice a second, and viewers call again. Freed capacity should wake the
-   first waiters. `WaitLists` has their keys, but a `WaitList` needs them in order too. The lifetime of 1.5 s then goes, and with it the risk
-   that a client which backs off for longer loses its claim between calls.
+   first waiters. `WaitLists` has their keys, but a `WaitList` needs them in order too. The lifetimes then go. A returning viewer's is 4 s
+   instead of 1.5 s, because its client backs off to 3 s, and plays took its capacity between two calls.
 2. `kFailover` and `kReturningViewer` should make playing streams shed quality. Their claims are the amount to shed.
 3. The seek and resume headrooms, the seek reserves, `FindLinkWithRestartableFill` and the plays' `first_arrival_time` are still separate rules.
 4. `FindStreamsOfResource` and `SetSharedLink` still scan all streams, and no list has the backups of a node.

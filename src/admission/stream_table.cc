@@ -169,11 +169,14 @@ void StreamTable::RestoreReservation(StreamId id, Reservation reservation) {
 }
 
 CapacityHold StreamTable::ConfirmChange(StreamId id) {
-  const CapacityHold hold = TakePendingChange(id).hold;
+  PendingChange change = TakePendingChange(id);
   // A stream that has not gained everything that it waits for enters the list again at its retry.
-  if (!GetEntry(id).is_degraded || !GetEntry(id).has_path) ledger_.RemoveWaiter(id);
+  // A viewer that has returned at a lower rendition no longer precedes backups and upgrades.
+  if (!GetEntry(id).is_degraded || !GetEntry(id).has_path || !change.confirmed.has_path()) {
+    ledger_.RemoveWaiter(id);
+  }
   if (Get(id).reservation.state == pb::STREAM_ENDED) Erase(id);
-  return hold;
+  return std::move(change.hold);
 }
 
 void StreamTable::AbortChange(StreamId id) {

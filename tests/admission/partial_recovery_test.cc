@@ -44,7 +44,7 @@ class PartialRecoveryTest : public testing::Test {
     ASSERT_EQ(FindSuspendedStreams().size(), stream_count);
   }
 
-  // Each suspended viewer calls twice a second, as a client does.
+  // Each suspended viewer calls twice a second, as a client does before it backs off.
   void RunWithLimit(Rate limit, Duration duration) {
     network.SetLimit(kLink, limit);
     for (const LedgerTime end = network.now + duration; network.now < end;) {
@@ -79,6 +79,23 @@ TEST_F(PartialRecoveryTest, FloorsOfSuspendedViewersPrecedeHigherRenditions) {
   RunWithLimit(50_kbps, 15s);
   RunWithLimit(floor_sum.ScaleBy(1.6), 30s);
   EXPECT_THAT(FindSuspendedStreams(), IsEmpty());
+}
+
+TEST_F(PartialRecoveryTest, SuspendedViewersPrecedePlaysBetweenTheirSlowestCalls) {
+  const Rate floor_sum = PlayUncachedTitles(30);
+  RunWithLimit(floor_sum.ScaleBy(0.3), 15s);
+  ASSERT_GT(FindSuspendedStreams().size(), 10);
+  for (const StreamId id : network.FindStreamsInState(pb::STREAM_ADMITTED)) {
+    network.ConfirmOutcome(network.planner.EndStream(id, pb::CAUSE_STOP, network.now));
+  }
+  network.SetLimit(kLink, floor_sum);
+  network.RunFor(kViewerHeartbeatInterval);
+  EXPECT_EQ(GetRefusalReason(network.PlayTitle(1, network.MakeRequest())),
+            RefusalReason::kNoCapacity);
+
+  // Viewers that no longer call lose their claims.
+  network.RunFor(1s);
+  EXPECT_EQ(GetRefusalReason(network.PlayTitle(1, network.MakeRequest())), std::nullopt);
 }
 
 TEST_F(PartialRecoveryTest, ExpectedFailureEveryViewerResumesJustAboveTheFloors) {

@@ -24,8 +24,10 @@ TEST(WaitListsTest, SumsTheClaimsOfEarlierKindsUntilTheyExpire) {
   lists.RemoveWaiter(3);
   EXPECT_EQ(list.SumClaimsAhead(kPlay).load, 210);
   lists.ExpireWaiters(WaitLists::kWaiterLifetime);
-  EXPECT_EQ(list.SumClaimsAhead(kPlay).load, 200);
+  EXPECT_EQ(list.SumClaimsAhead(kPlay).load, 210);
   lists.ExpireWaiters(1s + WaitLists::kWaiterLifetime);
+  EXPECT_EQ(list.SumClaimsAhead(kPlay).load, 10);
+  lists.ExpireWaiters(WaitLists::kReturningViewerLifetime);
   EXPECT_TRUE(list.empty());
 }
 

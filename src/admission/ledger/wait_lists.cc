@@ -36,7 +36,10 @@ void WaitList::AddClaim(WaiterKind kind, WaiterClaim claim, int sign) {
 
 void WaitLists::AddWaiter(WaitList& list, uint64_t key, WaiterKind kind, WaiterClaim claim,
                           LedgerTime now) {
-  const Waiter added{&list, kind, claim, now + kWaiterLifetime};
+  const bool is_returning =
+      kind == WaiterKind::kReturningViewer || kind == WaiterKind::kOversizedViewer;
+  const Waiter added{&list, kind, claim,
+                     now + (is_returning ? kReturningViewerLifetime : kWaiterLifetime)};
   auto& waiters = waiters_[key];
   const auto former = std::ranges::find_if(
       waiters, [&](const Waiter& waiter) { return waiter.list == &list && waiter.kind == kind; });
@@ -47,14 +50,17 @@ void WaitLists::AddWaiter(WaitList& list, uint64_t key, WaiterKind kind, WaiterC
   }
   list.AddClaim(kind, claim, 1);
   const std::pair expiry(added.expiry, key);
-  if (expiries_.empty() || expiries_.back() != expiry) expiries_.push_back(expiry);
+  auto& expiries = expiry_queues_[is_returning ? 1 : 0];
+  if (expiries.empty() || expiries.back() != expiry) expiries.push_back(expiry);
 }
 
 void WaitLists::RemoveWaiter(uint64_t key) { RemoveExpired(key, LedgerTime::max()); }
 
 void WaitLists::ExpireWaiters(LedgerTime now) {
-  for (; !expiries_.empty() && expiries_.front().first <= now; expiries_.pop_front()) {
-    RemoveExpired(expiries_.front().second, now);
+  for (auto& expiries : expiry_queues_) {
+    for (; !expiries.empty() && expiries.front().first <= now; expiries.pop_front()) {
+      RemoveExpired(expiries.front().second, now);
+    }
   }
 }
 

@@ -6,6 +6,7 @@
 #include <deque>
 
 #include "admission/ledger/load_series.h"
+#include "protocol/timing.h"
 
 namespace wavelength {
 
@@ -63,9 +64,10 @@ class WaitList {
 // hash for a cache fill that does not exist yet.
 class WaitLists {
  public:
-  // Exceeds the interval at which every waiter is retried, so that only one that has given up
-  // expires.
+  // Each exceeds the interval at which its waiters are retried, so that only one that has given up
+  // expires. The client of a suspended or parked stream backs off to the heartbeat interval.
   static constexpr Duration kWaiterLifetime = 1500ms;
+  static constexpr Duration kReturningViewerLifetime = kViewerHeartbeatInterval + 1s;
 
   // Adds the waiter to `list`, which must outlive this object, or renews it with a new claim.
   // `kind` precedes kPlay.
@@ -84,7 +86,8 @@ class WaitLists {
   void RemoveExpired(uint64_t key, LedgerTime now);
 
   boost::unordered_flat_map<uint64_t, boost::container::small_vector<Waiter, 2>> waiters_;
-  std::deque<std::pair<LedgerTime, uint64_t>> expiries_;  // Ascending, with those of renewals.
+  // One queue for each lifetime. Each is ascending, and has the expiries of renewals too.
+  std::array<std::deque<std::pair<LedgerTime, uint64_t>>, 2> expiry_queues_;
 };
 
 }  // namespace wavelength
