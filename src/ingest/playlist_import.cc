@@ -13,6 +13,7 @@
 #include "ingest/playlist.h"
 #include "ingest/subtitle_cues.h"
 #include "ingest/subtitle_files.h"
+#include "ingest/truncation_check.h"
 #include "media/ts_packet.h"
 
 namespace wavelength {
@@ -39,6 +40,18 @@ Status JoinSegments(const PlaylistTrack& track, const fs::path& output_file) {
   return {};
 }
 
+// FFmpeg resynchronizes silently after a partial MPEG-TS packet, so the joined file shows only a
+// truncation of its last segment. JoinSegments has checked the byte ranges.
+Status CheckSegmentEnds(const PlaylistTrack& track, std::string_view format) {
+  if (format != "mpegts") return {};
+  for (const PlaylistSegment& segment : track.segments) {
+    if (segment.size) continue;
+    if (const Status status = CheckFileEnd(segment.path, format); !status)
+      return status.error().WithContext(segment.path.string());
+  }
+  return {};
+}
+
 Result<SourceMedia> ImportMediaTrack(const PlaylistTrack& track, const fs::path& directory) {
   const fs::path file = directory / boost::replace_all_copy(track.name, "/", "-");
   // FFmpeg would take a playlist's extension for the format.
@@ -46,6 +59,7 @@ Result<SourceMedia> ImportMediaTrack(const PlaylistTrack& track, const fs::path&
       fs::path(file).replace_extension(IsPlaylist(file) ? "" : file.extension());
   WL_RETURN_IF_ERROR(JoinSegments(track, media_file));
   WL_ASSIGN_OR_RETURN(SourceMedia source, ProbeSource(media_file));
+  WL_RETURN_IF_ERROR(CheckSegmentEnds(track, source.format));
   if (const std::string language = NormalizeLanguageTag(track.language); language != "und") {
     // MPEG-TS has only three-letter codes.
     const std::string code = language.size() == 2 ? uloc_getISO3Language(language.c_str()) : "";

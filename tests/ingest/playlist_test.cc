@@ -64,6 +64,15 @@ TEST_F(PlaylistTest, ImportsHlsWithItsAudioAndSubtitles) {
   EXPECT_THAT(BuildTitle({"master.m3u8"}).error().message, HasSubstr("track31.ts: No such file"));
 }
 
+TEST_F(PlaylistTest, RefusesATruncatedSegmentBeforeTheLast) {
+  GeneratePackage(R"(-f hls -hls_time 1 -hls_playlist_type vod -var_stream_map \
+      'v:0,a:0 v:1,a:1' track%v.m3u8
+      truncate -s 1000 track00.ts)");
+  const auto title = BuildTitle({"track0.m3u8"});
+  ASSERT_FALSE(title);
+  EXPECT_THAT(title.error().message, HasSubstr("track00.ts: the file is truncated"));
+}
+
 TEST_F(PlaylistTest, ImportsCmafThroughEitherPlaylist) {
   GeneratePackage(
       R"(-metadata:s:a:0 language=eng -metadata:s:a:1 language=fra -f dash -seg_duration 1 \
