@@ -86,6 +86,13 @@ the hedges doubled the thread's work. The last two changes were not measured apa
 In both pauses the leader heard no relay, and held a hedged play for a second before it refused it. That hold allowed for the hedge delay, but not for the hedge's
 new connection to a relay. It is now 225 ms shorter for such a play.
 
+## Queue polls while the leader hears no relay
+
+A refusal is decided 1.5 s before the end of `wait_s`, which leaves time for one hedge of a poll. That hedge went to a second relay, which waited for the same leader.
+A final poll now hedges at a controller. The test was `scenarios/saturated.toml` on `rural`, with relays of 100 Mb/s, 250 viewers, 20 plays a second, and the leader's
+inbound traffic from relays blocked from 12 to 17 s. Of seeds 1 to 60, 13 broke P6 before the change and 3 after it. In those three, an attempt to admit the request waited for
+relays, so the poll got `queued` up to 0.4 s late, and the next poll's hedge was late. In two of them the refusal was logged at the moment of that reply.
+
 ## Not done, in order of gain
 
 1. **Nearly every play of a backlog hedges once**, because a client cannot tell a relay that queues its call from one that is cut off. A `102 Processing` from a relay

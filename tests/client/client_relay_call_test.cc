@@ -271,6 +271,34 @@ TEST_F(ClientRelayCallTest, HedgesAStopOnlyAfterTheLongestWaitInARelaysQueue) {
   EXPECT_EQ(now - stop_time, 1s + core.timeouts().GetCallHedgeDelay(StreamCallKind::kStop, true));
 }
 
+TEST_F(ClientRelayCallTest, HedgesAQueuePollAtARelayLongBeforeTheStatedWaitEnds) {
+  core.Start(now);
+  SendReply({.state = pb::STREAM_QUEUED, .wait = 30s});
+  AdvanceToNextCall();
+  AdvanceToNextCall();
+  EXPECT_EQ(GetLastCall().kind, StreamCallKind::kGet);
+  EXPECT_TRUE(GetLastAttempt().server.is_relay());
+}
+
+TEST_F(ClientRelayCallTest, HedgesAFinalQueuePollAtAControllerAndThenTriesAnotherRelay) {
+  core.Start(now);
+  SendReply({.state = pb::STREAM_QUEUED, .wait = 1500ms});
+  const Instant queue_deadline = now + 1500ms;
+  AdvanceToNextCall();
+  const std::string first_relay = GetLastRelay();
+  ASSERT_FALSE(first_relay.empty());
+  AdvanceToNextCall();
+  EXPECT_LT(now, queue_deadline);
+  for (size_t index = 0; index < servers.controller_count; ++index) {
+    ASSERT_FALSE(GetLastAttempt().server.is_relay());
+    const size_t call_count = calls.size();
+    core.HandleCallFailure(GetLastAttempt(), "connection refused", now);
+    if (calls.size() == call_count) AdvanceToNextCall();
+  }
+  EXPECT_TRUE(GetLastAttempt().server.is_relay());
+  EXPECT_NE(GetLastRelay(), first_relay);
+}
+
 TEST_F(ClientRelayCallTest, StopEndsAShedPlayAtOnce) {
   core.Start(now);
   RefuseLastCall(ProblemReason::kOverloaded);

@@ -417,7 +417,10 @@ void ClientCore::BeginCall(StreamCallKind kind, Instant now, Duration delay) {
   const bool is_answer_due = now + 2 * kLongPollDuration > queue_deadline_;
   const Duration poll_duration = is_answer_due ? kFinalLongPollDuration : kLongPollDuration;
   CancelAttempts();
-  retrier_.BeginCall(kind, ChooseRoute(kind), now + delay,
+  CallRoute route = ChooseRoute(kind);
+  // Only the first hedge of a final poll precedes wait_s (P6), and the leader may hear no relay.
+  route.defers_second_relay = kind == StreamCallKind::kGet && is_answer_due;
+  retrier_.BeginCall(kind, std::move(route), now + delay,
                      kind == StreamCallKind::kGet ? poll_duration : 0s);
   SendDueAttempt(now);
 }

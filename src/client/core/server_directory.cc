@@ -46,6 +46,9 @@ std::vector<CallServer> OrderServers(const ServerDirectory& directory, const Cal
     const size_t index = directory.preferred_controller_index + offset;
     AppendServer({.controller_index = index % directory.controller_count}, servers);
   }
+  if (route.defers_second_relay && servers.size() > 1 && servers[1].is_relay()) {
+    std::rotate(servers.begin() + 1, servers.begin() + 2, servers.end());
+  }
   if (directory.has_relays() && !route.stream_relay_url.empty()) {
     AppendServer({.relay_url = route.stream_relay_url}, servers);
   }

@@ -39,6 +39,7 @@ struct CallRoute {
   std::string stream_relay_url;
   std::string backup_relay_url;
   bool is_stream_relay_suspect = false;  // It has failed or is silent, so it follows all others.
+  bool defers_second_relay = false;      // It follows the controllers.
 };
 
 // Returns the servers in the order in which a call tries them: two relays, then every controller.
