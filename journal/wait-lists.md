@@ -27,6 +27,7 @@ The last commit with the closures for waiters and the recovery headroom is the p
 | The six kinds of the plan: failover, suspended viewer, backup, fill, upgrade, play | Two unit tests failed, as the next two rows explain |
 | No claim for a suspended viewer that exceeds the empty link | After a drop to 50 kb/s and a partial recovery, the top rendition's fills restarted before the viewers' next calls, and 20 of 36 stayed suspended. `kOversizedViewer` claims the returning capacity and holds back no play |
 | A seek that leaves a cache counted as an upgrade, behind all waiting fills | A seek in a premiere took 1.3 s instead of under 1 s. It now yields only to stopped fills, as before |
+| Claims subtracted only from a link's limit, and not from its measured rate | In the simulated `ingress10_deep_drop` cases, plays took the measured capacity of a shared link, and streams were still downgraded 64 s after the recovery. With both, they recover in 20 and 31 s |
 
 ## Measurements
 

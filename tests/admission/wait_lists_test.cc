@@ -51,5 +51,26 @@ TEST(WaitListsTest, PlaysTakeWhatWaitingUpgradesDoNotClaim) {
   EXPECT_TRUE(network.FindDowngradedStreams().empty());
 }
 
+TEST(WaitListsTest, PlaysLeaveMeasuredCapacityToWaitingUpgrades) {
+  TestNetwork network({.admission = {.max_cache_fraction = 0}, .relay_count = 1});
+  const ResourceId egress{network.GetRelay(0)};
+  for (int index = 0; index < 10; ++index) network.PlayTitle(index, network.MakeRequest());
+  network.RunFor(20s);
+  const Rate former_load = network.planner.GetPeakLoad(egress, network.now);
+  network.SetLimit(egress, former_load.ScaleBy(0.62));
+  network.RunFor(3s);
+  ASSERT_FALSE(network.FindDowngradedStreams().empty());
+
+  NodeDescription& relay = network.nodes[egress.node];
+  relay.egress.limit = 10_Gbps;
+  relay.egress.measured = former_load * 2;
+  network.planner.SetNode(egress.node, relay, network.now);
+  for (int second = 0; second < 20; ++second) {
+    network.SaturateLinks();
+    network.RunFor(1s);
+  }
+  EXPECT_TRUE(network.FindDowngradedStreams().empty());
+}
+
 }  // namespace
 }  // namespace wavelength

@@ -132,10 +132,15 @@ PlacementFailure CapacityCheck::CheckCapacities(const Claim& claim, const BlockL
     limit = std::max(limit, budget.limit - std::max(claim.resource->FindHeadroom(),
                                                     ComputeSeekHeadroom(*claim.resource, rules_)));
   }
-  if (fits((needs_measurement ? std::min(budget.GetAvailableRate(), limit) : limit) - held))
+  // Most waiters need measured capacity too, and a link can be measured far below its limit.
+  LoadUnits available_rate = budget.GetAvailableRate();
+  if (rules_.priority == Priority::kAdmission && !claim.is_backup()) {
+    available_rate -= claim.resource->SumClaimedLoad(WaiterKind::kPlay);
+  }
+  if (fits((needs_measurement ? std::min(available_rate, limit) : limit) - held))
     return std::nullopt;
   const ResourceId id = claim.resource->id;
-  if (needs_measurement && budget.GetAvailableRate() < limit && fits(limit - held)) {
+  if (needs_measurement && available_rate < limit && fits(limit - held)) {
     unmeasured_loads_.emplace_back(id, load.FindPeak());
     return Shortage{RefusalReason::kUnmeasured, id};
   }
