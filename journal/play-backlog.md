@@ -10,12 +10,12 @@ arrives from 20 to 21 s, and each viewer stops 6 s after it pressed play. Each r
 
 | Each second | Before the backlog | At 28 s |
 |---|---|---|
-| Attempts of calls | 4,100 | 23,000 |
+| Attempts of calls | 4,100 | 24,000 |
 | TCP sockets opened | 4,100 | 98,000 |
 | TLS handshakes begun; completed | 4,100; 4,100 | 9,100; 700 |
 | Segments that the viewers retransmitted | 100 | 204,000 |
 
-That machine lost 2 to 4 cores to steal. These figures are from the second row of the table of options, because the unchanged code collapsed there before the backlog.
+That machine lost 2 to 4 cores to steal. These figures are from the second row of the table of options, because the unchanged code collapsed there before the backlog, perhaps because a profiler ran.
 
 | Cause | Kind | Change |
 |---|---|---|
@@ -49,11 +49,20 @@ The changes landed together, so we have no figure for each by itself, except tha
 
 We guessed that plays whose viewers had already stopped kept the queue full. They cost no media, and drain faster than others.
 
+## Result
+
+The runs above lasted 40 to 44 s. These are the whole 60 s, with 136,000 plays. None had a play without a reply, a stall or another violation.
+
+| `measure_capacity` | Refused | Startup is normal (p50 100 ms, p99 under 135 ms) from |
+|---|---|---|
+| `false`, three runs | 14; 5; 0 | 30 s; 30 s; 28 s |
+| `true` | 1 | 32 to 34 s |
+
 ## The limit
 
 A steady 2,000 plays a second take 21 of the 32 cores, or 10.5 ms each with their media: the delay lines 3.9 cores, the viewers 5.2, the relays 6.6, and the controllers, stores and origins
 at least 2.8. During the backlog about 4 cores stay idle, so 7 remain for it. Its handshakes alone take 2.6 ms each (viewer 1.4, relay 1.2), which is 42 core-seconds, or 6 s.
-So this machine cannot be normal 5 s after the backlog while it admits those plays. It takes 9 s.
+So this machine cannot be normal 5 s after the backlog while it admits those plays. It takes 7 to 9 s.
 
 ## Next
 
