@@ -70,8 +70,8 @@ class StreamSocket {
 
   // For a plaintext socket. The handshake must follow.
   void StartTls(TlsSession session, const TlsRecordOptions& options = {});
-  // Advances the TLS handshake. Sockets obtained from this module have completed it. The suspension
-  // of PrepareServerSession returns kOk too.
+  // Advances the TLS handshake. Sockets obtained from this module have completed it. Returns kOk
+  // once it is complete.
   IoStatus ContinueHandshake();
 
   IoResult Read(std::span<char> buffer);

@@ -11,7 +11,7 @@
 namespace wavelength {
 
 // Each version only adds fields and kinds of records, so an earlier batch needs no conversion.
-inline constexpr uint32_t kLogFormatVersion = 3;
+inline constexpr uint32_t kLogFormatVersion = 4;
 // Between a standby's reads.
 inline constexpr Duration kLogPollInterval = 25ms;
 
