@@ -51,8 +51,8 @@ Before: the run with five shards, before its faults. After: cluster 1 from 190 t
 | To playback | 74, 98, 136 | 0, 0, 0 | A = 20, or 0 if the burst fits TCP's initial window |
 | Total | **386**, 551, 843 | **116**, 194, 500 | 104, or 74 |
 
-The decision has 33 ms over its limit. The limit counts one backbone round trip, but a play takes one from the relay to the leader and one for the prepare, and
-a third to the stores; the first frame then arrives with the reply. `byte_scale` 1/16 hides slow start, which adds [about 90 ms at full rates](start-on-data.md).
+The decision has 33 ms over its limit. The limit counts one backbone round trip, but a play takes one from the relay to the leader and another for the prepare,
+during which the origin's read starts. The rest was not traced. `byte_scale` 1/16 hides slow start, which adds [about 90 ms at full rates](start-on-data.md).
 2.9% of the plays were sent on to another relay and paid for a second connection. The two slowest regions had a p90 of 359 and 393 ms, and the others of at most 194 ms.
 
 | Cores | Before, 188,000 viewers: running; waiting for a CPU | After, 203,000 viewers: running; waiting | After: hosts idle; stolen |
