@@ -55,3 +55,35 @@ The third design removes that, and a relay on one core keeps its handshake rate 
 it was not the whole cause. The rest was not traced; that `load` queues its own handshakes first in, first out, on one thread at the lowest priority.
 
 On separate machines these clients overload something else; see [the full size](full-size.md#clients-of-030).
+
+## The leader under overload
+
+The scenario of [the `bench-control --relay-calls` figure](../docs/performance.md#overload). The emulated relays make no handshakes with viewers, so it measures the leader alone.
+`tenfold_overload.toml` has real relays and was not measured: one machine cannot generate ten times its own rate of TLS plays.
+
+```toml
+duration_s = 48
+byte_scale = 0.0625
+measurement_window_s = [0, 48]
+
+[catalog]
+title_count = 3000
+duration_s = [1500, 7200]
+mean_rate = ["1.2 Mb/s", "2.4 Mb/s"]
+
+[topology]
+origin_count = 40
+relay_count = 300
+region_count = 10
+origin_link = "100 Gb/s"
+relay_ingress = "10 Gb/s"
+relay_egress = "10 Gb/s"
+relay_buffer = "16 GiB"
+
+[load]
+plays_per_second = 1000
+arrival_shape = [2, 5, 8, 10, 13, 16, 20, 40, 100, 130, 130, 2, 2]
+early_stop_fraction = 1
+mean_watch_s = 10
+region_zipf_exponent = 0.1
+```
