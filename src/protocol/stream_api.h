@@ -51,6 +51,7 @@ struct StreamCall {
   Duration forwarding_delay{};  // From its arrival at a controller until the leader got it.
   Duration round_trip{};        // Of the client's connection, as the controller's TCP measured it.
   std::string asked_relay;      // The relay that passed the call on, if any.
+  std::string caller_ip;        // For the controller's driver, which tells the stream's relays.
 
   // kPlay.
   std::string title;
