@@ -75,6 +75,7 @@ struct NodeDescription {
   bool is_removed = false;  // It has left the shard, so no stream needs it as a backup.
   // By this time it is down if it has failed. If it is still unreachable, its peers hear it.
   LedgerTime max_down_time = LedgerTime::max();
+  std::string failure_domain;  // Empty if the node shares a failure with no other.
 };
 
 // A link that carries everything that any of `relays` fetches from any of `origins`.

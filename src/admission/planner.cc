@@ -225,6 +225,11 @@ void Planner::SetNode(NodeIndex index, const NodeDescription& node, LedgerTime n
   }
 }
 
+void Planner::SetFallbackRegions(const std::string& region,
+                                 const std::vector<std::string>& fallbacks) {
+  components_->ledger.SetFallbackRegions(region, fallbacks);
+}
+
 void Planner::SetSharedLink(SharedLinkIndex index, const SharedLinkDescription& link,
                             LedgerTime now) {
   Components& state = components_->AdvanceTo(now);

@@ -38,6 +38,8 @@ class Planner {
   void StartLedgerWorker();
 
   void SetNode(NodeIndex index, const NodeDescription& node, LedgerTime now);
+  // The relays of `fallbacks` take the streams of `region` that fit none of its own.
+  void SetFallbackRegions(const std::string& region, const std::vector<std::string>& fallbacks);
   // Adds or changes a link at any time, with the streams that already cross it. Links may overlap.
   // A change of its members, or of whether it has a budget, scans the streams.
   void SetSharedLink(SharedLinkIndex index, const SharedLinkDescription& link, LedgerTime now);

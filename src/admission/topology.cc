@@ -11,8 +11,19 @@ void Topology::SetNode(NodeIndex index, const NodeDescription& description) {
   if (index >= nodes_.size()) nodes_.resize(index + 1);
   Node& node = nodes_[index];
   if (node.availability != description.availability) ++availability_change_count_;
-  node = {description.availability, description.name,         description.site, node.region,
-          description.is_removed,   description.max_down_time};
+  node.availability = description.availability;
+  node.name = description.name;
+  node.site = description.site;
+  node.is_removed = description.is_removed;
+  node.max_down_time = description.max_down_time;
+  // No configured domain contains a slash.
+  const std::string domain =
+      description.failure_domain.empty() ? "/" + std::to_string(index) : description.failure_domain;
+  const auto [domain_index, first_node] =
+      failure_domains_.try_emplace({description.role, domain}, failure_domains_.size(), index)
+          .first->second;
+  node.domain_index = domain_index;
+  if (node.domain_representative == kNoNode) node.domain_representative = first_node;
   if (description.role == pb::ROLE_ORIGIN) {
     origins_by_name_[description.name] = index;
     return;
@@ -43,6 +54,18 @@ Region& Topology::GetOrAddRegion(const std::string& name) {
   const auto [entry, is_new] = regions_.try_emplace(name);
   if (is_new) entry->second = {name, static_cast<uint32_t>(regions_.size() - 1)};
   return entry->second;
+}
+
+void Topology::SetFallbackRegions(const std::string& region,
+                                  const std::vector<std::string>& fallbacks) {
+  std::vector<const Region*>& regions = GetOrAddRegion(region).fallbacks;
+  regions.clear();
+  for (const std::string& name : fallbacks) regions.push_back(&GetOrAddRegion(name));
+}
+
+const Region& Topology::GetServingRegion(const Region& home, NodeIndex relay) const {
+  const auto fallback = std::ranges::find(home.fallbacks, FindRegionOfRelay(relay));
+  return fallback == home.fallbacks.end() ? home : **fallback;
 }
 
 std::shared_ptr<const PlacedTitle> Topology::FindNewestPlacement(const PlacedTitle& title) const {

@@ -20,8 +20,9 @@ struct Region {
   uint32_t index = 0;
   std::vector<NodeIndex> relays;
   ptrdiff_t up_relay_count = 0;
-  ptrdiff_t active_relay_count = 0;  // Neither down nor draining.
-  size_t existing_relay_count = 0;   // Without the removed ones.
+  ptrdiff_t active_relay_count = 0;      // Neither down nor draining.
+  size_t existing_relay_count = 0;       // Without the removed ones.
+  std::vector<const Region*> fallbacks;  // In order of preference.
 };
 
 // The nodes that a shard knows. A node that was never described is down.
@@ -31,6 +32,9 @@ class Topology {
 
   // The result is valid for the lifetime of this object.
   Region& GetOrAddRegion(const std::string& name);
+  void SetFallbackRegions(const std::string& region, const std::vector<std::string>& fallbacks);
+  // The fallback of `home` that `relay` belongs to, or else `home`.
+  const Region& GetServingRegion(const Region& home, NodeIndex relay) const;
   // Null unless `node` is a known relay.
   const Region* FindRegionOfRelay(NodeIndex node) const {
     return node < nodes_.size() ? nodes_[node].region : nullptr;
@@ -66,6 +70,16 @@ class Topology {
   bool ShareSite(NodeIndex first, NodeIndex second) const {
     return nodes_[first].site == nodes_[second].site;
   }
+  // Likewise.
+  bool ShareFailureDomain(NodeIndex first, NodeIndex second) const {
+    return nodes_[first].domain_index == nodes_[second].domain_index;
+  }
+  // The first described node with the role and the failure domain that `node` had when it was first
+  // described. The result never changes afterwards, so it can identify claims in the ledger.
+  NodeIndex GetDomainRepresentative(NodeIndex node) const {
+    const bool is_described = node < nodes_.size() && nodes_[node].domain_representative != kNoNode;
+    return is_described ? nodes_[node].domain_representative : node;
+  }
   std::string GetName(NodeIndex node) const {
     return node < nodes_.size() ? nodes_[node].name : "";
   }
@@ -84,6 +98,8 @@ class Topology {
     Region* region = nullptr;  // Of a relay.
     bool is_removed = false;
     LedgerTime max_down_time{};
+    size_t domain_index = 0;
+    NodeIndex domain_representative = kNoNode;
   };
 
   void SummarizeRelays(Region& region) const;
@@ -92,6 +108,8 @@ class Topology {
   std::vector<Node> nodes_;
   std::map<std::string, Region> regions_;
   boost::unordered_flat_map<std::string, NodeIndex> origins_by_name_;
+  // The index and the first node of each failure domain, by role and name.
+  std::map<std::pair<pb::NodeRole, std::string>, std::pair<size_t, NodeIndex>> failure_domains_;
   size_t relay_count_ = 0;
   uint64_t availability_change_count_ = 0;
 };

@@ -9,6 +9,7 @@ void MapAdmissionConfig(TomlMapper& table, AdmissionConfig& config) {
   // The survivor of two relays has no capacity for the frames before each switch keyframe.
   table.MapOptional("min_relays_for_floor_backups", config.min_relays_for_floor_backups,
                     {AdmissionConfig::kMinActiveRelaysForFloorBackups, 1e6});
+  table.MapOptional("reserve_for_failure_domains", config.reserve_for_failure_domains);
   table.MapOptional("max_capacity_drop", config.max_capacity_drop, {0, 0.95});
   table.MapOptional("max_initial_rendition", config.max_initial_rendition, {0, 255});
   table.MapOptional("max_cache_fraction", config.max_cache_fraction, {0, 0.95});

@@ -26,6 +26,10 @@ struct AdmissionConfig {
   // relay. That carries more viewers, and a relay's failure then causes downgrades. In a smaller
   // region, those would reach many of the viewers; see journal/floor-backups.md.
   int min_relays_for_floor_backups = 10;
+  // The spare covers the loss of a whole failure domain instead of one node, which saves other
+  // streams their downgrades after such a loss. It is off because it carries fewer viewers at all
+  // other times. Turn it on where domains fail often; see journal/failure-domains.md.
+  bool reserve_for_failure_domains = false;
   // The fraction of its capacity that every link can lose without suspending a stream.
   double max_capacity_drop = 0.4;
   // The lowest quality (0 is the top) at which a new stream may start for lack of capacity.

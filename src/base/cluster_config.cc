@@ -16,6 +16,7 @@ namespace wavelength {
 namespace {
 
 constexpr size_t kMinSecretLength = 16;
+constexpr size_t kMaxHostLength = 253;
 constexpr NumericRange kPortRange{1, 65'535};
 constexpr NumericRange kShardRange{0, 255};
 constexpr NumericRange kCapacityRange{1, 1e13};
@@ -79,6 +80,7 @@ void MapCatalog(TomlMapper& table, CatalogConfig& catalog) {
 void MapRegion(TomlMapper& table, RegionConfig& region) {
   MapName(table, region.name);
   table.MapOptional("shard", region.shard, kShardRange);
+  table.MapOptional("fallback_regions", region.fallback_regions);
   table.MapOptional("subnets", region.subnets);
   for (const std::string& subnet : region.subnets) {
     if (IsSubnet(subnet)) continue;
@@ -123,6 +125,11 @@ void MapController(TomlMapper& table, ControllerConfig& controller) {
 
 void MapDataNode(TomlMapper& table, DataNodeConfig& node) {
   MapNode(table, node);
+  table.MapOptional("failure_domain", node.failure_domain);
+  if (node.failure_domain.size() > kMaxHostLength ||
+      !IsAlphanumericOr(node.failure_domain, "-_.:")) {
+    table.RejectValue("failure_domain", "expected at most 253 letters, digits, '-', '_', '.', ':'");
+  }
   table.MapRequired("probe_port", node.probe_port, kPortRange);
   table.MapOptional("worker_count", node.worker_count, {1, 256});
   table.MapRequired("egress", node.egress, kCapacityRange);
@@ -191,10 +198,44 @@ Status CheckUniqueNames(const ClusterConfig& config) {
     return MakeInvalidArgument("{}: site = \"{}\" differs from \"{}\" only in letter case",
                                origin.name, origin.site, site);
   }
+  // Two spellings of one failure domain would let it hold a stream's relay and its backup.
+  std::map<std::string, std::string_view> domains_by_lower_case;
+  const auto check_domain = [&](const DataNodeConfig& node) -> Status {
+    const std::string& name = node.failure_domain;
+    const auto known = domains_by_lower_case.emplace(boost::to_lower_copy(name), name).first;
+    if (known->second == name) return {};
+    return MakeInvalidArgument(
+        "{}: failure_domain = \"{}\" differs from \"{}\" only in letter case", node.name, name,
+        known->second);
+  };
+  for (const OriginConfig& origin : config.origins) WL_RETURN_IF_ERROR(check_domain(origin));
+  for (const RelayConfig& relay : config.relays) WL_RETURN_IF_ERROR(check_domain(relay));
+  return {};
+}
+
+Status CheckFallbackRegions(const ClusterConfig& config, const RegionConfig& region) {
+  for (const std::string& name : region.fallback_regions) {
+    WL_ASSIGN_OR_RETURN(const RegionConfig* fallback,
+                        FindConfigEntry(config.regions, "region", name));
+    if (fallback == &region) return MakeInvalidArgument("a region cannot list itself");
+    if (std::ranges::count(region.fallback_regions, name) > 1) {
+      return MakeInvalidArgument("\"{}\" is listed more than once", name);
+    }
+    if (fallback->shard != region.shard) {
+      return MakeInvalidArgument("\"{}\" has shard = {}; expected shard = {}", name,
+                                 fallback->shard, region.shard);
+    }
+  }
   return {};
 }
 
 Status CheckReferences(const ClusterConfig& config) {
+  for (const RegionConfig& region : config.regions) {
+    const Status status = CheckFallbackRegions(config, region);
+    if (status) continue;
+    return MakeInvalidArgument("region \"{}\": fallback_regions: {}", region.name,
+                               status.error().message);
+  }
   for (const RelayConfig& relay : config.relays) {
     const auto region = FindConfigEntry(config.regions, "region", relay.region);
     if (!region) return MakeInvalidArgument("{}: {}", relay.name, region.error().message);

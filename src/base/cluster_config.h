@@ -66,6 +66,9 @@ struct RegionConfig {
   std::string name;
   uint32_t shard = 0;
   std::vector<std::string> subnets;  // Valid IPv4 or IPv6 CIDR blocks of the region's viewers.
+  // Other regions of the same shard, in order of preference. Their relays serve this region's
+  // viewers while its own are down or full.
+  std::vector<std::string> fallback_regions;
 };
 
 struct NodeConfig {
@@ -93,6 +96,12 @@ struct ControllerConfig : NodeConfig {
 
 // What relays and origins have in common. A link rate is the wire rate, with headers.
 struct DataNodeConfig : NodeConfig {
+  // Equal for nodes that can fail together.
+  const std::string& GetFailureDomain() const {
+    return failure_domain.empty() ? host : failure_domain;
+  }
+
+  std::string failure_domain;  // Use GetFailureDomain.
   uint16_t probe_port = 0;
   Rate egress;
   int worker_count = 1;

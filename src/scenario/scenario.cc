@@ -37,6 +37,14 @@ void MapTopology(TomlMapper& table, ScenarioTopology& topology) {
   if (topology.site_count > topology.origin_count) {
     table.RejectValue("site_count", "must be at most origin_count");
   }
+  table.MapOptional("relays_per_failure_domain", topology.relays_per_failure_domain, {1, 10'000});
+  table.MapOptional("fallback_region_count", topology.fallback_region_count, {0, 10'000});
+  if (const int min_region_count = topology.region_count / std::max(topology.shard_count, 1);
+      topology.fallback_region_count > 0 && topology.fallback_region_count >= min_region_count) {
+    table.RejectValue("fallback_region_count",
+                      fmt::format("must be less than the number of regions in a shard, which is {}",
+                                  min_region_count));
+  }
   table.MapOptional("origin_link", topology.origin_link, kLinkRateRange);
   table.MapOptional("relay_ingress", topology.relay_ingress, kLinkRateRange);
   table.MapOptional("relay_egress", topology.relay_egress, kLinkRateRange);

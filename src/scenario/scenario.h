@@ -32,6 +32,9 @@ struct ScenarioTopology {
   int region_count = 1;
   int shard_count = 1;
   int site_count = 1;
+  int relays_per_failure_domain = 1;  // Consecutive relays. Each origin is a domain of its own.
+  // A region falls back to this many of the following regions of its shard, cyclically.
+  int fallback_region_count = 0;
   Rate origin_link = 1_Gbps;
   Rate relay_ingress = 1_Gbps;
   Rate relay_egress = 1_Gbps;

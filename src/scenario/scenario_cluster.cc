@@ -37,6 +37,16 @@ ClusterConfig DescribeScenarioCluster(const Scenario& scenario) {
     cluster.regions.push_back(
         {FormatRegionName(index), static_cast<uint32_t>(index % topology.shard_count)});
   }
+  for (int index = 0; index < topology.region_count; ++index) {
+    std::vector<std::string>& fallbacks = cluster.regions[index].fallback_regions;
+    for (int offset = 1; offset < topology.region_count; ++offset) {
+      const RegionConfig& other = cluster.regions[(index + offset) % topology.region_count];
+      if (other.shard == cluster.regions[index].shard &&
+          std::ssize(fallbacks) < topology.fallback_region_count) {
+        fallbacks.push_back(other.name);
+      }
+    }
+  }
   for (int index = 0; index < kStoreCount; ++index) {
     cluster.stores.emplace_back().name = fmt::format("store-{}", index);
   }
@@ -48,12 +58,14 @@ ClusterConfig DescribeScenarioCluster(const Scenario& scenario) {
   for (int index = 0; index < topology.origin_count; ++index) {
     OriginConfig& origin = cluster.origins.emplace_back();
     DescribeDataNode(fmt::format("origin-{}", index), topology.origin_link.ScaleBy(scale), origin);
+    origin.failure_domain = origin.name;
     origin.site = fmt::format("site-{}", index * topology.site_count / topology.origin_count);
   }
   for (int index = 0; index < topology.relay_count; ++index) {
     RelayConfig& relay = cluster.relays.emplace_back();
     DescribeDataNode(fmt::format("relay-{}", index), topology.relay_egress.ScaleBy(scale), relay);
     relay.region = FormatRegionName(index * topology.region_count / topology.relay_count);
+    relay.failure_domain = fmt::format("rack-{}", index / topology.relays_per_failure_domain);
     relay.ingress = topology.relay_ingress.ScaleBy(scale);
     relay.buffer_size = topology.relay_buffer.ScaleBy(scale);
   }

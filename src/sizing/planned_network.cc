@@ -17,17 +17,27 @@ int64_t ComputeGoodputBps(Rate wire_rate) { return ConvertWireRateToGoodput(wire
 // Origins get the first node indices, in the order of `cluster`, and relays the rest.
 PlannedNetwork::PlannedNetwork(const ClusterConfig& cluster, Planner& planner) : planner_(planner) {
   for (const OriginConfig& origin : cluster.origins) {
-    const NodeIndex node = AddNode(
-        {.name = origin.name, .role = pb::ROLE_ORIGIN, .site = origin.site}, origin.egress, Rate());
+    const NodeIndex node = AddNode({.name = origin.name,
+                                    .role = pb::ROLE_ORIGIN,
+                                    .site = origin.site,
+                                    .failure_domain = origin.GetFailureDomain()},
+                                   origin.egress, Rate());
     AddResource(kOriginEgress, {node, ResourceKind::kEgress}, ComputeGoodputBps(origin.egress));
   }
   for (const RelayConfig& relay : cluster.relays) {
-    const NodeIndex node = AddNode({relay.name, pb::ROLE_RELAY, relay.region, relay.buffer_size},
+    const NodeIndex node = AddNode({.name = relay.name,
+                                    .region = relay.region,
+                                    .buffer_size = relay.buffer_size,
+                                    .failure_domain = relay.GetFailureDomain()},
                                    relay.egress, relay.ingress);
     relays_by_region_[relay.region].push_back(node);
     AddResource(kRelayIngress, {node, ResourceKind::kIngress}, ComputeGoodputBps(relay.ingress));
     AddResource(kRelayBuffer, {node, ResourceKind::kBuffer}, relay.buffer_size.count());
     AddResource(kRelayEgress, {node, ResourceKind::kEgress}, ComputeGoodputBps(relay.egress));
+  }
+  for (const RegionConfig& region : cluster.regions) {
+    if (region.fallback_regions.empty()) continue;
+    planner.SetFallbackRegions(region.name, region.fallback_regions);
   }
   for (size_t index = 0; index < cluster.declared_links.size(); ++index) {
     AddSharedLink(cluster, index);

@@ -154,22 +154,23 @@ ClaimList Ledger::ListClaims(const Reservation& reservation) {
   if (claims.empty()) return claims;
   const auto [relay, origin, backup_relay, backup_origin] = reservation.path;
   const LoadKind relay_load = reservation.has_floor_backup ? kBackupFloor : kBackupSend;
+  const NodeIndex relay_key = GetFailureKey(relay);
   if (backup_relay) {
-    claims.push_back({&GetResource({*backup_relay, ResourceKind::kEgress}), relay, relay_load,
+    claims.push_back({&GetResource({*backup_relay, ResourceKind::kEgress}), relay_key, relay_load,
                       PathPart::kBackupRelay});
-    claims.push_back({&GetResource({*backup_relay, ResourceKind::kBuffer}), relay, kBackupBuffer,
-                      PathPart::kBackupRelay});
+    claims.push_back({&GetResource({*backup_relay, ResourceKind::kBuffer}), relay_key,
+                      kBackupBuffer, PathPart::kBackupRelay});
   }
   if (!reservation.uses_origin()) return claims;
   for (LedgerResource* link : backup_relay ? ListFetchLinks(origin, *backup_relay) : LinkList()) {
     const LoadKind load = link->CarriesFetch(origin, relay) ? kRefetch : kBackupSend;
     claims.push_back(link->id.node == backup_relay
-                         ? Claim{link, relay, relay_load, PathPart::kBackupRelay}
-                         : Claim{link, relay, load, PathPart::kOrigin});
+                         ? Claim{link, relay_key, relay_load, PathPart::kBackupRelay}
+                         : Claim{link, relay_key, load, PathPart::kOrigin});
   }
   for (LedgerResource* link : backup_origin ? ListFetchLinks(*backup_origin, relay) : LinkList()) {
     if (link->CarriesFetch(origin, relay)) continue;
-    claims.push_back({link, origin, kBackupFetch, PathPart::kBackupOrigin});
+    claims.push_back({link, GetFailureKey(origin), kBackupFetch, PathPart::kBackupOrigin});
   }
   return claims;
 }

@@ -39,6 +39,9 @@ class Ledger {
 
   void SetTitleRegistry(const TitleRegistry& titles) { topology_.SetTitleRegistry(titles); }
   const Region& GetOrAddRegion(const std::string& name) { return topology_.GetOrAddRegion(name); }
+  void SetFallbackRegions(const std::string& region, const std::vector<std::string>& fallbacks) {
+    topology_.SetFallbackRegions(region, fallbacks);
+  }
   void SetNode(NodeIndex node, const NodeDescription& description);
   // The caller subtracts the claims that the new members change before, and adds them afterwards.
   void SetSharedLink(SharedLinkIndex index, LinkScope scope);
@@ -49,6 +52,10 @@ class Ledger {
   }
   // The links that a fetch crosses: the relay's ingress, the origin's egress, and shared links.
   LinkList ListFetchLinks(NodeIndex origin, NodeIndex relay);
+  // The Claim::failed_node of the loads that the failure of `node` moves.
+  NodeIndex GetFailureKey(NodeIndex node) const {
+    return config_.reserve_for_failure_domains ? topology_.GetDomainRepresentative(node) : node;
+  }
   // What `reservation` loads while no node has failed. Empty if it has no path.
   ClaimList ListPrimaryClaims(const Reservation& reservation);
   // The same, followed by what it loads after the failure of its relay or its origin.
@@ -77,7 +84,7 @@ class Ledger {
   }
 
   std::span<const float> GetBackupShares(NodeIndex node) {
-    return updater_.GetBackupShares(node, nodes_.size());
+    return updater_.GetBackupShares(GetFailureKey(node), nodes_.size());
   }
 
   // For a request that lacks `rate` and `floor` on the resource. The caller repeats it while the

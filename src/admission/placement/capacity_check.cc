@@ -213,6 +213,7 @@ PlacementFailure CapacityCheck::CheckPrimary(const Claim& claim) {
   SpareRule spare{.covers_any_failure = !is_urgent};
   if (rules_.priority == Priority::kUrgent) {
     spare.failed_node = rules_.avoided_node ? rules_.avoided_node : ledger_.FindFailedRelay();
+    if (spare.failed_node) spare.failed_node = ledger_.GetFailureKey(*spare.failed_node);
   }
   return CheckCapacities(claim, load.peaks, [&](LoadUnits capacity) {
     return sum.FitsLoad(load, replaced, capacity, spare);

@@ -123,11 +123,13 @@ void AddConfiguredLinks(const ClusterConfig& config, pb::NodeHello& hello) {
     const RelayConfig& relay = *FindConfigEntry(config.relays, "relay", hello.name()).value();
     hello.set_configured_egress_bps(relay.egress.count());
     hello.set_configured_ingress_bps(relay.ingress.count());
+    hello.set_failure_domain(relay.GetFailureDomain());
     return;
   }
   const OriginConfig& origin = *FindConfigEntry(config.origins, "origin", hello.name()).value();
   hello.set_configured_egress_bps(origin.egress.count());
   hello.set_site(origin.site);
+  hello.set_failure_domain(origin.GetFailureDomain());
   for (const SharedLink& link : config.declared_links) {
     if (std::ranges::count(link.origins, origin.name) > 0) hello.add_declared_links(link.name);
   }

@@ -48,6 +48,12 @@ ShardState::ShardState(const ControllerOptions& options, const TitleRegistry& ti
       layout_(options.layout) {
   planner_.SetTitleRegistry(titles);
   if (options.has_ledger_worker) planner_.StartLedgerWorker();
+  if (options.layout.config) {
+    for (const RegionConfig& region : options.layout.config->regions) {
+      if (region.shard != options.shard || region.fallback_regions.empty()) continue;
+      planner_.SetFallbackRegions(region.name, region.fallback_regions);
+    }
+  }
   for (const std::string& name : options.other_shards_relays) {
     nodes_.ChangeSettings(name, [](NodeSettings& node) { node.is_in_other_shard = true; }, {});
   }

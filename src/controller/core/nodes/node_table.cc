@@ -65,7 +65,8 @@ NodeDescription NodeEntry::DescribeNode() const {
       .availability = GetAvailability(),
       .site = record.hello().site().empty() ? site : record.hello().site(),
       .is_removed = IsRemoved(),
-      .max_down_time = GetMaxDownTime()};
+      .max_down_time = GetMaxDownTime(),
+      .failure_domain = record.hello().failure_domain()};
   // A node that does not answer cannot report a drop.
   if (reachability != NodeAvailability::kUp || is_capacity_outdated)
     description.egress.withheld = description.egress.measured;
