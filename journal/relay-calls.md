@@ -39,6 +39,24 @@ the controllers' connections. The real cost was in the core: such a call was ret
 attempt also needed a new handshake. Now the planner refuses it in constant time, and at most 64 of them wait. With all relays paused, a model tester saw the controllers of 0.3.0 take over
 from each other 20 times in 30 s, and twice afterwards.
 
+## Handshakes of admitted viewers
+
+Once relays took plays, a flood of browsers' handshakes closed 64 to 81% of the failovers' connections, because only the library marked its plays.
+
+| Option | Verdict |
+|---|---|
+| A second port for plays | It works for every client, but changes each firewall, and gives a relay two URLs that clients compare |
+| Session tickets, as at controllers | A backup relay would need a key that all relays share, and a browser offers a ticket only to the host that issued it |
+| **The leader names each viewer's address to its relay and backup relay** (chosen) | It needs nothing of the client. It costs two small messages for each admission, and fails behind a NAT with over 8 viewers on one relay |
+| **An ALPN protocol that claims urgency** (chosen too) | It covers that NAT for set-top clients. It ranks below the addresses, so a false claim displaces only plays |
+
+## A leader that hears no relay
+
+A relay sent new calls to the standby after 600 ms without a command, but left those in flight at the leader until the client hedged. A queue's refusal was then up to 0.26 s late (P6).
+The first fix had the leader state in each command that it does not hear the relay. That changed nothing, because the leader sends such a relay no periodic command.
+Now the relay moves its calls at the end of that silence, and the statement only keeps an occasional release from restarting it.
+In [the scenario of the late refusals](client-relay-calls.md#queue-polls-while-the-leader-hears-no-relay), 2 of 60 seeds failed before and 0 of 150 after. Seed 921895 passes too.
+
 ## The controllers' own port
 
 Clients of 0.3.0 still call it. `backlog.py DIR 1000 16000` with that release's `load`, `measure_capacity = false`, and each controller pinned to two cores of

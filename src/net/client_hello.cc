@@ -52,7 +52,9 @@ void ReadExtensions(std::string_view message, ClientHelloSummary& summary) {
       return;
     }
     while (type == kAlpnExtensionType && !entries.empty()) {
-      if (TakeVector(entries, 1) == kDeferrableProtocol) summary.is_deferrable = true;
+      const std::string_view protocol = TakeVector(entries, 1);
+      if (protocol == kDeferrableProtocol) summary.urgency = HandshakeUrgency::kDeferrable;
+      if (protocol == kUrgentProtocol) summary.urgency = HandshakeUrgency::kUrgent;
     }
   }
 }

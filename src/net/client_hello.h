@@ -5,17 +5,19 @@
 
 namespace wavelength {
 
-// A client offers this ALPN protocol, which no server selects, to let other handshakes precede its
-// own. It gains nothing from that, so it needs no credential.
+// A client states the urgency of its handshake with an ALPN protocol that no server selects. The
+// claim has no credential, so it orders only handshakes that the server cannot tell apart.
+enum class HandshakeUrgency { kDeferrable, kNormal, kUrgent };
 inline constexpr std::string_view kDeferrableProtocol = "wavelength-deferrable";
+inline constexpr std::string_view kUrgentProtocol = "wavelength-urgent";
 
 // What a server can learn from the first bytes of a TLS connection without a TLS session, whose
 // creation costs a third of a handshake. OpenSSL validates the same bytes later.
 struct ClientHelloSummary {
   // Greater than the size of the input while more bytes can complete the ClientHello.
   size_t required_size = 0;
-  std::string ticket;          // The first pre-shared key's identity. Empty if there is none.
-  bool is_deferrable = false;  // It offers kDeferrableProtocol.
+  std::string ticket;  // The first pre-shared key's identity. Empty if there is none.
+  HandshakeUrgency urgency = HandshakeUrgency::kNormal;
 };
 
 ClientHelloSummary SummarizeClientHello(std::string_view input);

@@ -17,7 +17,8 @@ constexpr Duration kMaxHandshakeBurstTime = 2s;
 constexpr uint64_t kManyPeerConnectionCount = 64;
 // With more, one preferred peer could occupy every thread, and starve all others.
 constexpr uint64_t kMaxPreferredPeerConnectionCount = 8;
-constexpr int kPreferredPriority = 1;
+constexpr int kUrgencyCount = static_cast<int>(HandshakeUrgency::kUrgent) + 1;
+constexpr int kPreferredPriority = kUrgencyCount;
 // About 2 ms of handshakes: enough to keep a thread busy while a permit goes back and forth, and
 // the most that they delay its other work.
 constexpr size_t kPermitsPerThread = 4;
@@ -90,12 +91,14 @@ int HandshakeQueue::ChoosePriority(const ClientHelloSummary& hello, std::string_
   if (holder) slot.SetPeerKey(*holder);
   const uint64_t connection_count = slot.CountPeerConnections();
   if (connection_count <= kMaxPreferredPeerConnectionCount &&
-      (holder || options_.is_preferred_peer(peer_ip))) {
+      (holder ||
+       (hello.urgency != HandshakeUrgency::kDeferrable && options_.is_preferred_peer(peer_ip)))) {
     return kPreferredPriority;
   }
   // A deferrable handshake still precedes those of a peer with more connections.
-  return -2 * static_cast<int>(std::bit_width(connection_count / kManyPeerConnectionCount)) -
-         (hello.is_deferrable ? 1 : 0);
+  return static_cast<int>(hello.urgency) -
+         kUrgencyCount *
+             static_cast<int>(std::bit_width(connection_count / kManyPeerConnectionCount));
 }
 
 }  // namespace wavelength

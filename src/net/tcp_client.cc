@@ -89,11 +89,12 @@ Status CheckHandshakeIsAwaited(const StreamSocket& stream, Instant deadline) {
 }
 
 Task<Result<StreamSocket>> RunHandshake(StreamSocket stream, std::shared_ptr<const TlsContext> tls,
-                                        std::string host, Instant deadline, bool is_deferrable) {
+                                        std::string host, Instant deadline,
+                                        HandshakeUrgency urgency) {
   const Executor executor = co_await kCurrentExecutor;
   WL_CO_RETURN_IF_ERROR(CheckHandshakeIsAwaited(stream, deadline));
   TlsSession session = tls->CreateClientSession(host);
-  if (is_deferrable) MarkDeferrable(session.get());
+  SetHandshakeUrgency(session.get(), urgency);
   stream.StartTls(std::move(session));
   AsyncSocket socket(executor, std::move(stream));
   while (true) {
@@ -118,10 +119,13 @@ Status SetSourceAddress(const std::string& ip_address) {
   return {};
 }
 
-void MarkDeferrable(ssl_st* session) {
+void SetHandshakeUrgency(ssl_st* session, HandshakeUrgency urgency) {
+  if (urgency == HandshakeUrgency::kNormal) return;
+  const std::string_view marker =
+      urgency == HandshakeUrgency::kUrgent ? kUrgentProtocol : kDeferrableProtocol;
   // A proxy refuses the handshake unless it knows one of the protocols.
   std::string protocols;
-  for (const std::string_view name : {std::string_view("http/1.1"), kDeferrableProtocol}) {
+  for (const std::string_view name : {std::string_view("http/1.1"), marker}) {
     protocols.append(1, static_cast<char>(name.size())).append(name);
   }
   SSL_set_alpn_protos(session, reinterpret_cast<const unsigned char*>(protocols.data()),
@@ -131,9 +135,9 @@ void MarkDeferrable(ssl_st* session) {
 Task<Result<StreamSocket>> StartClientTls(StreamSocket socket,
                                           std::shared_ptr<const TlsContext> tls,
                                           std::string address, Instant deadline,
-                                          bool is_deferrable) {
+                                          HandshakeUrgency urgency) {
   Task<Result<StreamSocket>> handshake =
-      RunHandshake(std::move(socket), tls, GetAddressHost(address), deadline, is_deferrable);
+      RunHandshake(std::move(socket), tls, GetAddressHost(address), deadline, urgency);
   const HandshakeExecutorSelector& select_executor = GetHandshakeExecutorSelector();
   if (!select_executor) co_return co_await std::move(handshake);
   const Executor executor = select_executor(address, *tls);

@@ -55,7 +55,8 @@ Task<> ReadUntilClosed(StreamSocket stream, SilentRelayState& state) {
     const Result<size_t> size = co_await socket.ReadSome(buffer, ReadClock() + 1h);
     if (!size || *size == 0) break;
     input.append(buffer, 0, *size);
-    state.has_deferrable_hello = SummarizeClientHello(input).is_deferrable;
+    state.has_deferrable_hello =
+        SummarizeClientHello(input).urgency == HandshakeUrgency::kDeferrable;
   }
   state.is_closed = true;
 }
@@ -63,7 +64,7 @@ Task<> ReadUntilClosed(StreamSocket stream, SilentRelayState& state) {
 Task<bool> AbandonHandshake(UrlParts url, const SilentRelayState& state) {
   const Executor executor = co_await kCurrentExecutor;
   auto connector = RelayConnector::Start(executor, url, TlsContext::Load({}).value(), 1h, 1h,
-                                         /*is_deferrable=*/true);
+                                         HandshakeUrgency::kDeferrable);
   const bool has_hello = co_await WaitUntil([&] { return state.has_deferrable_hello.load(); });
   EXPECT_TRUE(has_hello);
   EXPECT_FALSE(state.is_closed);

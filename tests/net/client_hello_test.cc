@@ -51,11 +51,16 @@ TEST(ClientHelloTest, WaitsForTheWholeMessageAndFindsItsTicket) {
   }
 }
 
-TEST(ClientHelloTest, FindsTheDeferrableProtocol) {
-  EXPECT_FALSE(SummarizeClientHello(SplitIntoRecords(MakeMessage(""), 500)).is_deferrable);
+TEST(ClientHelloTest, FindsTheUrgency) {
+  EXPECT_EQ(SummarizeClientHello(SplitIntoRecords(MakeMessage(""), 500)).urgency,
+            HandshakeUrgency::kNormal);
+  EXPECT_EQ(
+      SummarizeClientHello(SplitIntoRecords(MakeMessage("", std::string(kUrgentProtocol)), 500))
+          .urgency,
+      HandshakeUrgency::kUrgent);
   const ClientHelloSummary summary = SummarizeClientHello(
       SplitIntoRecords(MakeMessage("a ticket", std::string(kDeferrableProtocol)), 500));
-  EXPECT_TRUE(summary.is_deferrable);
+  EXPECT_EQ(summary.urgency, HandshakeUrgency::kDeferrable);
   EXPECT_EQ(summary.ticket, "a ticket");
 }
 

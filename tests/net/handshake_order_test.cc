@@ -75,7 +75,7 @@ class HandshakeOrderTest : public testing::Test {
       StreamSocket& socket =
           sockets.emplace_back(FileDescriptor(dup(plain.descriptor())),
                                (is_measured ? client_tls : *tls_).CreateClientSession("127.0.0.1"));
-      if (are_others_deferrable_ && !is_measured) MarkDeferrable(socket.tls_session());
+      SetHandshakeUrgency(socket.tls_session(), is_measured ? measured_urgency_ : other_urgency_);
       EXPECT_EQ(socket.ContinueHandshake(), IoStatus::kWantRead);
       epoll_event event{.events = EPOLLIN | EPOLLONESHOT, .data = {.u32 = is_measured}};
       EXPECT_EQ(epoll_ctl(poller.get(), EPOLL_CTL_ADD, socket.descriptor(), &event), 0);
@@ -92,7 +92,8 @@ class HandshakeOrderTest : public testing::Test {
   }
 
   const std::shared_ptr<const TlsContext> tls_ = MakeSelfSignedContext();
-  bool are_others_deferrable_ = false;
+  HandshakeUrgency measured_urgency_ = HandshakeUrgency::kNormal;
+  HandshakeUrgency other_urgency_ = HandshakeUrgency::kNormal;
   std::latch blocked_{1};
   std::latch released_{1};
   const std::unique_ptr<TcpServer> server_ = StartServer("secret");
@@ -103,8 +104,23 @@ TEST_F(HandshakeOrderTest, PreferredAddressPrecedesOlderAndNewerConnections) {
 }
 
 TEST_F(HandshakeOrderTest, OrdinaryHandshakePrecedesDeferrableOnesOfItsAddress) {
-  are_others_deferrable_ = true;
+  other_urgency_ = HandshakeUrgency::kDeferrable;
   EXPECT_LT(MeasureRank(*tls_, kSharedIp), kMaxPreferredRank);
+}
+
+TEST_F(HandshakeOrderTest, UrgentHandshakePrecedesOrdinaryOnesOfItsAddress) {
+  measured_urgency_ = HandshakeUrgency::kUrgent;
+  EXPECT_LT(MeasureRank(*tls_, kSharedIp), kMaxPreferredRank);
+}
+
+TEST_F(HandshakeOrderTest, PreferredAddressPrecedesUrgentHandshakes) {
+  other_urgency_ = HandshakeUrgency::kUrgent;
+  EXPECT_LT(MeasureRank(*tls_, "127.0.0.9"), kMaxPreferredRank);
+}
+
+TEST_F(HandshakeOrderTest, DeferrableHandshakeOfAPreferredAddressIsNotPreferred) {
+  measured_urgency_ = HandshakeUrgency::kDeferrable;
+  EXPECT_GT(MeasureRank(*tls_, "127.0.0.9"), kMaxPreferredRank);
 }
 
 TEST_F(HandshakeOrderTest, TicketHolderPrecedesOtherConnectionsOfItsAddress) {

@@ -55,6 +55,26 @@ class CallForwarderTest : public testing::Test, public CallForwarderEffects {
   CallForwarder forwarder_{2, *this};
 };
 
+TEST_F(CallForwarderTest, MovesCallsToTheStandbyWhileTheLeaderDoesNotHearTheRelay) {
+  const ForwardedCallId earlier_id = AddCalls(CallClass::kLongPoll);
+  now_ += 601ms;
+  forwarder_.HandleLeaderCommand(1, now_, /*is_unreachable=*/true);
+  forwarder_.ExpireCalls(now_);
+  const ForwardedCallId later_id = AddCalls(CallClass::kPlay);
+  EXPECT_THAT(controllers_by_call_, ElementsAre(Pair(earlier_id, 0), Pair(later_id, 0)));
+  AnswerCalls(/*is_overloaded=*/false);
+  const ForwardedCallId last_id = AddCalls(CallClass::kPlay);
+  EXPECT_THAT(controllers_by_call_, ElementsAre(Pair(last_id, 1)));
+}
+
+TEST_F(CallForwarderTest, StaysAtALeaderThatSendsNoCommandButAnswersCalls) {
+  const ForwardedCallId answered_id = AddCalls(CallClass::kPlay);
+  AddCalls(CallClass::kPlay);
+  EXPECT_TRUE(forwarder_.HandleReply(1, answered_id, /*is_overloaded=*/true, now_ + 500ms));
+  forwarder_.ExpireCalls(now_ + 1s);
+  EXPECT_THAT(cancellations_, IsEmpty());
+}
+
 TEST_F(CallForwarderTest, SendsACallToTheLeaderAndAcceptsOneReply) {
   const ForwardedCallId id = AddCalls(CallClass::kPlay);
   EXPECT_THAT(controllers_by_call_, ElementsAre(Pair(id, 1)));

@@ -14,10 +14,10 @@ RelayConnector::RelayConnector(Executor executor, UrlParts url)
 std::shared_ptr<RelayConnector> RelayConnector::Start(const Executor& executor, UrlParts url,
                                                       std::shared_ptr<const TlsContext> tls,
                                                       Duration syn_timeout, Duration timeout,
-                                                      bool is_deferrable) {
+                                                      HandshakeUrgency urgency) {
   const std::shared_ptr<RelayConnector> connector(new RelayConnector(executor, url));
-  SpawnTask(executor, RunConnect(connector, std::move(url), std::move(tls), syn_timeout, timeout,
-                                 is_deferrable));
+  SpawnTask(executor,
+            RunConnect(connector, std::move(url), std::move(tls), syn_timeout, timeout, urgency));
   return connector;
 }
 
@@ -47,7 +47,7 @@ void RelayConnector::AwaitConnection(Handler handler) {
 
 Task<> RelayConnector::RunConnect(std::weak_ptr<RelayConnector> connector, UrlParts url,
                                   std::shared_ptr<const TlsContext> tls, Duration syn_timeout,
-                                  Duration timeout, bool is_deferrable) {
+                                  Duration timeout, HandshakeUrgency urgency) {
   const Instant deadline = ReadClock() + timeout;
   Result<StreamSocket> socket = Error();
   if (tls || !url.is_https)
@@ -56,7 +56,7 @@ Task<> RelayConnector::RunConnect(std::weak_ptr<RelayConnector> connector, UrlPa
     if (connector.expired()) co_return;
     connector.lock()->handshake_socket_ =
         FileDescriptor(::fcntl(socket->descriptor(), F_DUPFD_CLOEXEC, 0));
-    socket = co_await StartClientTls(*std::move(socket), tls, url.address, deadline, is_deferrable);
+    socket = co_await StartClientTls(*std::move(socket), tls, url.address, deadline, urgency);
   }
   if (const auto self = connector.lock()) {
     self->handshake_socket_ = FileDescriptor();

@@ -5,6 +5,7 @@
 #include <optional>
 
 #include "client/core/client_effects.h"
+#include "net/client_hello.h"
 #include "net/http_client.h"
 #include "net/stream_socket.h"
 
@@ -20,13 +21,12 @@ class RelayConnector : public std::enable_shared_from_this<RelayConnector> {
   // Outlasts the ClientCore's own timeout of a media connection, which starts with the redirect.
   static constexpr Duration kMediaConnectTimeout = kMaxPreconnectionAge + kRelaySilenceTimeout;
 
-  // `syn_timeout` is that of ConnectTcp; see journal/failover-time.md. `is_deferrable` is that of
-  // StartClientTls.
-  static std::shared_ptr<RelayConnector> Start(const Executor& executor, UrlParts url,
-                                               std::shared_ptr<const TlsContext> tls,
-                                               Duration syn_timeout,
-                                               Duration timeout = kMediaConnectTimeout,
-                                               bool is_deferrable = false);
+  // `syn_timeout` is that of ConnectTcp; see journal/failover-time.md. The default `urgency` is for
+  // a viewer that has a stream.
+  static std::shared_ptr<RelayConnector> Start(
+      const Executor& executor, UrlParts url, std::shared_ptr<const TlsContext> tls,
+      Duration syn_timeout, Duration timeout = kMediaConnectTimeout,
+      HandshakeUrgency urgency = HandshakeUrgency::kUrgent);
   ~RelayConnector();
   // Holds a connection to the server of `url` that has just carried a response.
   static std::shared_ptr<RelayConnector> AdoptSocket(const Executor& executor, UrlParts url,
@@ -44,7 +44,7 @@ class RelayConnector : public std::enable_shared_from_this<RelayConnector> {
 
   static Task<> RunConnect(std::weak_ptr<RelayConnector> connector, UrlParts url,
                            std::shared_ptr<const TlsContext> tls, Duration syn_timeout,
-                           Duration timeout, bool is_deferrable);
+                           Duration timeout, HandshakeUrgency urgency);
   void DeliverOutcome();
 
   const Executor executor_;

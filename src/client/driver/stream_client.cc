@@ -97,7 +97,8 @@ void StreamClient::SendRelayCall(const CallAttempt& attempt, const StreamCall& c
         call.kind == StreamCallKind::kPlay || call.kind == StreamCallKind::kStop;
     connector = RelayConnector::Start(
         context_.loop.executor(), url, is_deferrable ? ticket_tls_ : context_.access.tls,
-        core_.timeouts().GetConnectHedgeDelay(), attempt.timeout, is_deferrable);
+        core_.timeouts().GetConnectHedgeDelay(), attempt.timeout,
+        is_deferrable ? HandshakeUrgency::kDeferrable : HandshakeUrgency::kUrgent);
   }
   const Bytes offset = call.kind == StreamCallKind::kLocate ? call.client_position->offset : 0_B;
   const auto relay_call = std::make_shared<RelayCall>(context_, url, request, offset);

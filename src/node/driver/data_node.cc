@@ -78,6 +78,7 @@ DataNode::DataNode(const ClusterConfig& cluster, const DataNodeConfig& config,
                        FormatNodeKeyPath(options.shard.value_or(0), options.hello)),
       link_(options.hello, credentials) {
   http_options_.allows_cross_origin = true;
+  http_options_.listen.is_preferred_peer = options.is_preferred_peer;
   if (options.hello.role() == pb::ROLE_RELAY)
     http_options_.listen.thread_count = ChooseViewerThreadCount();
   for (const ControllerConfig& controller : cluster.controllers) {
@@ -98,7 +99,7 @@ Status DataNode::Start(HttpRouter router, std::function<void(MetricRegistry&)> u
   WL_ASSIGN_OR_RETURN(http_server_, StartHttpServer(http_options_, std::move(router)));
   for (const ControllerConfig& controller : controllers_) {
     link_.Connect(controller, [this, &controller, handle_command](const CommandHandle& command) {
-      handle_leader_(controller);
+      handle_leader_(controller, *command);
       peer_authorizer_.HandleCommand(*command);
       UpdateShardState(*command);
       monitor_->HandleCommand(*command);

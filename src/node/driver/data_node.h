@@ -30,8 +30,11 @@ struct DataNodeOptions {
   // The node is overcommitted, and its leader hears of it only through peers. Must be thread-safe.
   std::function<void()> handle_isolation = [] {};
   std::function<Bytes()> get_used_buffer_size = [] { return 0_B; };  // Must be thread-safe.
-  // Called on the link's thread with the sender of each accepted command.
-  std::function<void(const ControllerConfig&)> handle_leader = [](const ControllerConfig&) {};
+  // Called on the link's thread with each accepted command and its sender.
+  std::function<void(const ControllerConfig&, const pb::NodeCommand&)> handle_leader = [](auto&,
+                                                                                          auto&) {};
+  // As in ListenOptions, for the HTTP listener.
+  std::function<bool(std::string_view peer_ip)> is_preferred_peer = [](auto) { return false; };
 };
 
 // What a relay and an origin have in common: controller connections, capacity measurement and the
@@ -82,7 +85,7 @@ class DataNode {
   const std::string name_;
   const std::string region_;
   const std::filesystem::path data_directory_;
-  const std::function<void(const ControllerConfig&)> handle_leader_;
+  const decltype(DataNodeOptions::handle_leader) handle_leader_;
   HttpServerOptions http_options_;
   const NodeCredentials credentials_;
   PeerAuthorizer peer_authorizer_;

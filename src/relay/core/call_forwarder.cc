@@ -27,6 +27,7 @@ constexpr std::array<ClassLimits, 4> kLimits{{
 }};
 
 // A leader sends a command every 200 ms, and a standby takes over after 600 ms without a batch.
+// A leader that still answers calls is only slow, and calls through its standby would add load.
 constexpr Duration kMaxLeaderSilence = 600ms;
 
 const ClassLimits& GetLimits(CallClass call_class) {
@@ -71,6 +72,7 @@ void CallForwarder::RemoveCall(ForwardedCallId id, Instant now) {
 
 bool CallForwarder::HandleReply(size_t controller_index, ForwardedCallId id, bool is_overloaded,
                                 Instant now) {
+  if (controller_index == leader_index_) leader_activity_time_ = now;
   const auto call = calls_.find(id);
   if (call == calls_.end() || call->second.controller_index != controller_index) return false;
   const CallClass call_class = call->second.call_class;
@@ -89,14 +91,19 @@ void CallForwarder::HandleDisconnect(size_t controller_index, Instant now) {
   RepeatCalls([&](size_t index) { return index == controller_index; }, now);
 }
 
-void CallForwarder::HandleLeaderCommand(size_t controller_index, Instant now) {
-  leader_command_time_ = now;
-  if (std::exchange(leader_index_, controller_index) == controller_index) return;
+void CallForwarder::HandleLeaderCommand(size_t controller_index, Instant now, bool is_unreachable) {
+  const bool is_new_leader = std::exchange(leader_index_, controller_index) != controller_index;
+  if (is_new_leader || !is_unreachable) leader_activity_time_ = now;
+  if (!is_new_leader) return;
+  has_calls_at_leader_ = true;
   if (!connected_controllers_.at(controller_index)) return;
   RepeatCalls([&](size_t index) { return index != controller_index; }, now);
 }
 
 void CallForwarder::ExpireCalls(Instant now) {
+  if (ChooseController(now) != leader_index_ && std::exchange(has_calls_at_leader_, false)) {
+    return RepeatCalls([&](size_t index) { return index == leader_index_; }, now);
+  }
   for (size_t index = 0; index < classes_.size(); ++index) {
     ServeQueue(static_cast<CallClass>(index), now);
   }
@@ -105,7 +112,7 @@ void CallForwarder::ExpireCalls(Instant now) {
 // Another controller passes the call to the leader, or holds it until it has taken over.
 std::optional<size_t> CallForwarder::ChooseController(Instant now) const {
   const bool is_leader_connected = leader_index_ && connected_controllers_[*leader_index_];
-  if (is_leader_connected && now - leader_command_time_ <= kMaxLeaderSilence) return leader_index_;
+  if (is_leader_connected && now - leader_activity_time_ <= kMaxLeaderSilence) return leader_index_;
   for (size_t index = 0; index < connected_controllers_.size(); ++index) {
     if (connected_controllers_[index] && index != leader_index_) return index;
   }
@@ -139,6 +146,7 @@ void CallForwarder::SendCall(CallMap::iterator call, Instant now) {
   if (!call->second.controller_index) ++GetState(call->second.call_class).sent_count;
   call->second.controller_index = controller_index;
   call->second.time = now;
+  has_calls_at_leader_ = has_calls_at_leader_ || controller_index == leader_index_;
   effects_.SendCall(*controller_index, call->first);
 }
 

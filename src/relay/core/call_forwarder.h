@@ -48,10 +48,12 @@ class CallForwarder {
   // About the connection for calls.
   void HandleConnect(size_t controller_index);
   void HandleDisconnect(size_t controller_index, Instant now);
-  // The relay has accepted a command of this controller, which therefore leads.
-  void HandleLeaderCommand(size_t controller_index, Instant now);
+  // The relay has accepted a command of this controller, which therefore leads. `is_unreachable`
+  // is the command's is_receiver_unreachable.
+  void HandleLeaderCommand(size_t controller_index, Instant now, bool is_unreachable = false);
 
   // Refuses the calls that have been queued for kMaxQueueTime. AddCall and HandleReply do that too.
+  // Also sends the calls at a silent leader to another controller.
   void ExpireCalls(Instant now);
 
  private:
@@ -81,7 +83,8 @@ class CallForwarder {
   CallForwarderEffects& effects_;
   std::vector<bool> connected_controllers_;
   std::optional<size_t> leader_index_;
-  Instant leader_command_time_;
+  bool has_calls_at_leader_ = false;  // It stays true after their replies.
+  Instant leader_activity_time_;      // Of the last evidence that the leader hears this relay.
   CallMap calls_;
   std::array<ClassState, 4> classes_;  // By CallClass.
 };

@@ -121,10 +121,10 @@ Task<std::optional<HttpResponse>> CallGateway::ExecuteCall(CallClass call_class,
   }
 }
 
-void CallGateway::HandleLeaderCommand(const ControllerConfig& controller) {
+void CallGateway::HandleLeaderCommand(const ControllerConfig& controller, bool is_unreachable) {
   const auto entry = std::ranges::find(controllers_, controller.name, &ControllerConfig::name);
   const std::lock_guard lock(mutex_);
-  forwarder_.HandleLeaderCommand(entry - controllers_.begin(), ReadClock());
+  forwarder_.HandleLeaderCommand(entry - controllers_.begin(), ReadClock(), is_unreachable);
 }
 
 // The node's control connection logs why a controller cannot be reached.
@@ -186,6 +186,10 @@ Status CallGateway::HandleResponse(size_t controller_index, std::string_view dat
     return MakeInvalidArgument("a message of {} bytes is not a RelayedResponse", data.size());
   }
   const ForwardedCallId id = message.id();
+  if (id == 0) {
+    viewer_addresses_.Add(message.viewer_ip());
+    return {};
+  }
   HttpResponse response = DecodeRelayedResponse(std::move(message));
   const bool is_overloaded = IsOverloadResponse(response);
   const std::lock_guard lock(mutex_);

@@ -7,6 +7,7 @@
 #include <vector>
 
 #include "base/cluster_config.h"
+#include "net/admitted_addresses.h"
 #include "net/authentication.h"
 #include "net/event_loop.h"
 #include "net/http_router.h"
@@ -34,8 +35,14 @@ class CallGateway final : CallForwarderEffects {
   void PostStreamCall(const HttpRequest& request, const std::string& peer_ip,
                       ResponseHandler handler);
 
-  // The relay has accepted a command of `controller`.
-  void HandleLeaderCommand(const ControllerConfig& controller);
+  // See CallForwarder::HandleLeaderCommand.
+  void HandleLeaderCommand(const ControllerConfig& controller, bool is_unreachable = false);
+
+  // Whether a controller has named `peer_ip` as that of a viewer that this relay serves or backs
+  // up.
+  bool IsViewerAddress(std::string_view peer_ip) const {
+    return viewer_addresses_.Contains(peer_ip);
+  }
 
   int64_t forwarded_call_count() const { return forwarded_call_count_; }
   int64_t shed_call_count() const { return shed_call_count_; }
@@ -64,6 +71,7 @@ class CallGateway final : CallForwarderEffects {
   const std::vector<ControllerConfig> controllers_;
   std::atomic<int64_t> forwarded_call_count_ = 0;
   std::atomic<int64_t> shed_call_count_ = 0;
+  AdmittedAddresses viewer_addresses_;
   std::mutex mutex_;  // Guards the next four members.
   CallForwarder forwarder_{controllers_.size(), *this};
   std::vector<std::shared_ptr<RpcConnection>> connections_{controllers_.size()};  // May be null.

@@ -71,7 +71,10 @@ Status RelayServer::CreateNode(const ClusterConfig& cluster, const RelayConfig& 
   options.batch_clock = &resources_.batch_clock();
   options.get_used_buffer_size = [this] { return resources_.allocator().GetAllocatedSize(); };
   options.handle_isolation = [this] { resources_.RecordIsolation(ReadClock()); };
-  options.handle_leader = [this](const auto& leader) { gateway_->HandleLeaderCommand(leader); };
+  options.handle_leader = [this](const ControllerConfig& leader, const pb::NodeCommand& command) {
+    gateway_->HandleLeaderCommand(leader, command.is_receiver_unreachable());
+  };
+  options.is_preferred_peer = [this](std::string_view ip) { return gateway_->IsViewerAddress(ip); };
   options.hello.set_role(pb::ROLE_RELAY);
   options.hello.set_region(config.region);
   options.hello.set_buffer_bytes(config.buffer_size.count());

@@ -65,7 +65,7 @@ void DataNodeProcess::HandleMessage(SocketId socket, const SimulatedMessage& mes
   controller_sockets_.RecordActivity(socket);
   const auto* command = std::get_if<pb::NodeCommand>(&message);
   if (command != nullptr && session_.AcceptCommand(socket, *command, now())) {
-    HandleLeaderCommand(controllers_.at(socket)->name);
+    HandleLeaderCommand(controllers_.at(socket)->name, command->is_receiver_unreachable());
     if (capacity_driver_) capacity_driver_->HandleCommand(*command);
     UpdateDemand(*command);
     if (command->has_peer_list()) path_probe_.SetPeers(command->shard(), command->peer_list());

@@ -33,7 +33,8 @@ class DataNodeProcess : public SimulatedProcess {
 
   virtual DeliveryMeter* GetDeliveryMeter() { return nullptr; }
   virtual void HandleIsolation() {}
-  virtual void HandleLeaderCommand(const std::string& /*controller_name*/) {}
+  virtual void HandleLeaderCommand(const std::string& /*controller_name*/,
+                                   bool /*is_unreachable*/) {}
 
   // The constructor of each role calls it.
   void StartMeasurement(NodePacing pacing);

@@ -26,8 +26,8 @@ class RelayProcess final : public DataNodeProcess, private RelayEffects {
   void SetPacingRates(Rate egress, Rate ingress) override;
   DeliveryMeter* GetDeliveryMeter() override { return &resources_.delivery_meter(); }
   void HandleIsolation() override { resources_.RecordIsolation(now()); }
-  void HandleLeaderCommand(const std::string& controller_name) override {
-    call_forwarder_.HandleLeaderCommand(controller_name);
+  void HandleLeaderCommand(const std::string& controller_name, bool is_unreachable) override {
+    call_forwarder_.HandleLeaderCommand(controller_name, is_unreachable);
   }
 
   void SendReport(pb::StreamReport report) override { reports_.push_back(std::move(report)); }

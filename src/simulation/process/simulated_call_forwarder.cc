@@ -79,9 +79,10 @@ Instant SimulatedCallForwarder::Flush() {
   return now() + kExpiryInterval;
 }
 
-void SimulatedCallForwarder::HandleLeaderCommand(const std::string& controller_name) {
+void SimulatedCallForwarder::HandleLeaderCommand(const std::string& controller_name,
+                                                 bool is_unreachable) {
   const auto leader = std::ranges::find(controllers_, controller_name, &Controller::name);
-  forwarder_.HandleLeaderCommand(leader - controllers_.begin(), now());
+  forwarder_.HandleLeaderCommand(leader - controllers_.begin(), now(), is_unreachable);
 }
 
 void SimulatedCallForwarder::AddCall(SocketId socket, ViewerCallMessage message) {

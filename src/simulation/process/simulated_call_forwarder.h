@@ -26,7 +26,7 @@ class SimulatedCallForwarder final : public SimulatedProcess, private CallForwar
   void HandleClose(SocketId socket) override;
   Instant Flush() override;
 
-  void HandleLeaderCommand(const std::string& controller_name);
+  void HandleLeaderCommand(const std::string& controller_name, bool is_unreachable);
 
  private:
   struct Controller {

@@ -410,6 +410,7 @@ void NodeSessions::SendNextCommand(NodeIndex node) {
   command.set_epoch(context_.epoch);
   command.set_sequence(++session.last_sequence);
   command.set_ledger_time_us(ledger_time.count());
+  command.set_is_receiver_unreachable(!IsUp(node));
   command.set_egress_demand_bps(session.egress_demand_bps);
   command.set_batch_spread_us(session.batch_spread.count());
   command.set_max_lead_bps(session.unreserved_rates.lead.count());

@@ -1,6 +1,5 @@
 #pragma once
 
-#include "controller/driver/api/admitted_addresses.h"
 #include "controller/driver/api/play_policy.h"
 #include "controller/driver/api/viewer_authorizer.h"
 #include "controller/driver/audit/audit_recorder.h"
@@ -12,6 +11,7 @@
 #include "controller/driver/shard_router.h"
 #include "controller/driver/status/shard_monitor.h"
 #include "controller/driver/store_fence.h"
+#include "net/admitted_addresses.h"
 #include "replication/controller_titles.h"
 
 namespace wavelength {

@@ -31,6 +31,7 @@ StreamService::StreamService(const ApiContext& context)
 
 void StreamService::DescribeRoute(ServerRequest& request, StreamCall& call) const {
   call.round_trip = context_.shard_router.GetClientRoundTrip(request);
+  call.caller_ip = context_.shard_router.GetClientIp(request);
   if (!request.relay) return;
   call.asked_relay = request.relay->name();
   if (call.kind != StreamCallKind::kPlay) call.region = request.relay->region();
@@ -53,6 +54,7 @@ Status StreamService::PreparePlay(ServerRequest& request, StreamCall& call) cons
 
 Task<ApiReply> StreamService::ExecuteCall(StreamCall call) const {
   const StreamCallKind kind = call.kind;
+  const std::string caller_ip = std::move(call.caller_ip);
   const Instant start_time = ReadClock();
   // The first lookup of a title reads and verifies it, which must not delay the core thread.
   if (kind == StreamCallKind::kPlay) context_.titles.registry().FindById(call.title);
@@ -64,6 +66,10 @@ Task<ApiReply> StreamService::ExecuteCall(StreamCall call) const {
   latencies_[static_cast<size_t>(kind)]->Observe(ToSeconds(ReadClock() - start_time));
 
   const StreamReply& stream = reply.stream;
+  if (stream.is_located || kind == StreamCallKind::kLocate) {
+    context_.relays.AnnounceViewer(stream.relay_url, caller_ip);
+    context_.relays.AnnounceViewer(stream.backup_relay_url, caller_ip);
+  }
   if (stream.problem) {
     if (stream.problem->reason == ProblemReason::kOverloaded) shed_counter_.Increment();
   } else if (kind != StreamCallKind::kStop && kind != StreamCallKind::kLocate) {

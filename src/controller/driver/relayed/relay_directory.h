@@ -4,7 +4,9 @@
 #include <memory>
 #include <mutex>
 #include <string>
+#include <unordered_map>
 
+#include "net/rpc_connection.h"
 #include "protocol/node.pb.h"
 
 namespace wavelength {
@@ -12,28 +14,24 @@ namespace wavelength {
 // The relays that can pass calls to this controller. Thread-safe.
 class RelayDirectory {
  public:
-  // Lists the relay for as long as `hello` has an owner.
-  void AddRelay(const std::shared_ptr<const pb::NodeHello>& hello) {
-    const std::lock_guard lock(mutex_);
-    relays_by_region_[hello->region()][hello->name()] = hello;
-  }
+  struct Entry {
+    pb::NodeHello hello;
+    std::shared_ptr<RpcConnection> connection;  // For calls.
+  };
+
+  // Lists the relay for as long as `entry` has an owner.
+  void AddRelay(const std::shared_ptr<const Entry>& entry);
 
   // By name.
-  std::map<std::string, std::string> ListUrls(const std::string& region) const {
-    std::map<std::string, std::string> urls;
-    const std::lock_guard lock(mutex_);
-    const auto relays = relays_by_region_.find(region);
-    if (relays == relays_by_region_.end()) return urls;
-    for (const auto& [name, entry] : relays->second) {
-      if (const auto hello = entry.lock()) urls.emplace(name, hello->url());
-    }
-    return urls;
-  }
+  std::map<std::string, std::string> ListUrls(const std::string& region) const;
+
+  // Makes the relay at `relay_url`, if it is listed, prefer the TLS handshakes of `viewer_ip`.
+  void AnnounceViewer(const std::string& relay_url, const std::string& viewer_ip) const;
 
  private:
   mutable std::mutex mutex_;
-  std::map<std::string, std::map<std::string, std::weak_ptr<const pb::NodeHello>>>
-      relays_by_region_;
+  std::map<std::string, std::map<std::string, std::weak_ptr<const Entry>>> relays_by_region_;
+  std::unordered_map<std::string, std::weak_ptr<const Entry>> relays_by_url_;
 };
 
 }  // namespace wavelength

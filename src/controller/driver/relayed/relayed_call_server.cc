@@ -106,7 +106,8 @@ class SessionHandle {
   SessionHandle(std::shared_ptr<Session> session, Executor executor, RelayDirectory& directory)
       : session_(std::move(session)),
         executor_(std::move(executor)),
-        listing_(std::make_shared<pb::NodeHello>(session_->relay)) {
+        listing_(std::make_shared<RelayDirectory::Entry>(
+            RelayDirectory::Entry{session_->relay, session_->connection})) {
     directory.AddRelay(listing_);
   }
   SessionHandle(SessionHandle&&) = delete;
@@ -127,7 +128,7 @@ class SessionHandle {
  private:
   const std::shared_ptr<Session> session_;
   const Executor executor_;
-  const std::shared_ptr<const pb::NodeHello> listing_;
+  const std::shared_ptr<const RelayDirectory::Entry> listing_;
 };
 
 }  // namespace

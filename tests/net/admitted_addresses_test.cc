@@ -1,4 +1,4 @@
-#include "controller/driver/api/admitted_addresses.h"
+#include "net/admitted_addresses.h"
 
 #include <gtest/gtest.h>
 
