@@ -57,6 +57,13 @@ class Planner {
                           const pb::StreamRequest& request, Duration max_wait, LedgerTime now,
                           uint64_t viewer_key = 0, bool queues_for_probe = false,
                           std::optional<NodeIndex> preferred_relay = std::nullopt);
+  // Admits a stream with the capacity and the precedence of `replaced_id`, which has no pending
+  // change and ends. It is never queued, and a refusal leaves `replaced_id` unchanged. Unless
+  // `can_await_probe`, a lower rendition precedes kUnmeasured.
+  PlanOutcome ReplaceStream(StreamId replaced_id, StreamId id,
+                            std::shared_ptr<const PlacedTitle> title,
+                            const pb::StreamRequest& request, LedgerTime now, bool can_await_probe,
+                            std::optional<NodeIndex> preferred_relay = std::nullopt);
   // SeekStream and ContinueStream are refused for capacity only if the stream is parked or
   // suspended. They leave a relay that is not kUp, and ContinueStream leaves `failed_relay`, using
   // the reserved backup if needed. A seek that must wait for a cache fill leaves the stream paused

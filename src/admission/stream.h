@@ -15,6 +15,13 @@
 
 namespace wavelength {
 
+// A floor that follows a stream's schedules; see docs/admission.md. Both are 0 for a constant
+// floor.
+struct VaryingFloor {
+  float fraction = 0;  // The lowest rendition's mean rate over that of the stream's rendition.
+  Rate max_rate;
+};
+
 // The decoded form of pb::Reservation, which documents the fields and the load that they imply.
 struct Reservation {
   pb::StreamState state = pb::STREAM_ENDED;
@@ -28,6 +35,7 @@ struct Reservation {
   bool has_floor_backup = false;
   Rate send_floor;
   Rate fetch_floor;
+  VaryingFloor varying_floor;
   Bytes relay_buffer_size;
   Bytes backup_buffer_size;
   LedgerTime planned_at{};
@@ -44,6 +52,7 @@ struct Reservation {
   bool has_path() const { return state == pb::STREAM_ADMITTED || state == pb::STREAM_PAUSED; }
   bool is_cache_fill() const { return fill_rate > Rate(); }
   bool is_cached() const { return cache_fill_id != 0; }
+  bool has_varying_floor() const { return varying_floor.max_rate > Rate(); }
   bool uses_origin() const { return fetch_floor > Rate(); }
   bool is_protected() const {
     return (path.backup_relay || is_cache_fill()) && (path.backup_origin || !uses_origin());
@@ -135,6 +144,11 @@ struct PlannedStream {
     return ladder[rendition].schedules()[index].curve_rate();
   }
   Rate GetFloor() const { return GetCurveRate(renditions.lowest); }
+  // By how much the mean of a varying floor exceeds the constant part that `plan` reserves.
+  Rate GetUnreservedFloor(const Reservation& plan) const {
+    if (!plan.has_varying_floor()) return {};
+    return std::max(ladder[renditions.lowest].mean_rate() - plan.send_floor, Rate());
+  }
 };
 
 }  // namespace wavelength

@@ -38,6 +38,7 @@ struct StreamTableEntry {
   LedgerTime next_repair_time{};
   LedgerTime next_replan_time{};
   LedgerTime next_absorption_time{};
+  LedgerTime next_scene_upgrade_time = LedgerTime::max();  // The maximum without scene downgrades.
   // Of a paused stream that has left its window: until then, its resumes are refused for that link.
   LedgerTime next_resume_time{};
   ResourceId awaited_link;
@@ -96,6 +97,11 @@ class StreamTable {
   // These release all of the stream's capacity in that way. A parked stream keeps its position.
   StreamChange ParkStream(const PlannedStream& stream, pb::ChangeCause cause);
   StreamChange EndStream(const PlannedStream& stream, pb::ChangeCause cause);
+  // Ends a stream as a pending change without holds, so that its successor can take its capacity.
+  // AbortChange or HoldReplacedLoad must follow before another stream is planned.
+  void BeginReplacement(const PlannedStream& stream);
+  // Holds what the stream `replaced_id` had beyond the reservation of `successor`.
+  void HoldReplacedLoad(StreamId replaced_id, const PlannedStream& successor);
   // Sets a reservation that is already in the log.
   void RestoreReservation(StreamId id, Reservation reservation);
   // Sets the link in the ledger, with the claims of the present streams.

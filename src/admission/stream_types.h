@@ -81,6 +81,8 @@ struct StreamChange {
   std::optional<ResourceId> resource;  // The overcommitted link that caused it.
   // What a returning viewer has received, or 0. A lead can have put that ahead of the schedule.
   Bytes viewer_offset;
+  // The stream that this admission ends, or 0. Its change is pending too, and shares this outcome.
+  StreamId replaced_stream_id = 0;
 };
 
 using PlanOutcome = std::variant<StreamChange, Refusal>;
@@ -93,6 +95,7 @@ struct StreamSummary {
   std::string_view region;
   Bytes client_buffer_size;
   int rendition = 0;
+  bool has_scene_downgrades = false;  // Its plan has a lower rendition for some later scenes.
   bool is_protected = false;
   bool is_cache_fill = false;
   bool is_stock_player = false;

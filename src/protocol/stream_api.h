@@ -66,6 +66,8 @@ struct StreamCall {
   bool awaits_burst = false;      // Likewise.
   // The IDs that an attempt of this play gets under the other secrets of a rotation.
   std::vector<StreamId> alternate_stream_ids;
+  std::string replaces_stream;      // The public ID of the stream that ends if this is admitted.
+  StreamId replaced_stream_id = 0;  // The same, once the controller has verified its signature.
 
   // kPlay of a probe, and kClaim, which seeks a stream with this key if stream_id is 0.
   uint64_t prober_key = 0;

@@ -22,6 +22,8 @@ struct ViewerRequest {
   uint32_t region_index = 0;  // N of region-N.
   Bytes buffer_size;          // With byte_scale applied.
   bool is_slow = false;       // The viewer reads at half of the rate at which it should play.
+  bool replaces_stream =
+      false;  // It names the viewer's present stream, which ends if it is admitted.
 
   bool operator==(const ViewerRequest&) const = default;
 };

@@ -59,6 +59,9 @@ struct ResourceBudget {
   // Kept free for seeks ahead of unfinished cache fills.
   LoadUnits seek_reserve = 0;
   LoadUnits paused_floor = 0;  // The sum of the floors of paused streams.
+  // The sums of PlannedStream::GetUnreservedFloor, of all streams and of the paused ones.
+  LoadUnits unreserved_floor = 0;
+  LoadUnits unreserved_paused_floor = 0;
   BurstBacklog burst_backlog;  // As of the last burst.
 
   LedgerTime closed_until{};  // No earlier than any of closure_end_times.
@@ -117,11 +120,15 @@ class LedgerResource {
     return load_;
   }
 
+  // Its `floor` is what floor_limit bounds: the sum of the floors at their means, or at their
+  // common peak if that is higher.
   LoadBounds GetBounds() {
     if (queued_count_ == 0 && updater_.now() >= bounds_expiry_) {
       SetBounds(GetLoad().ComputeBounds(), updater_.now());
     }
-    return {bounds_.floor + queued_peak_, bounds_.peak_load + queued_peak_,
+    const LoadUnits floor_excess = std::max(
+        budget.unreserved_floor, bounds_.peak_floor_excess + budget.unreserved_paused_floor);
+    return {bounds_.floor + floor_excess + queued_peak_, bounds_.peak_load + queued_peak_,
             bounds_.peak_demand + queued_peak_, bounds_.imminent_demand + queued_peak_};
   }
 

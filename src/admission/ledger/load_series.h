@@ -1,5 +1,6 @@
 #pragma once
 
+#include <algorithm>
 #include <array>
 #include <cstdint>
 #include <span>
@@ -56,7 +57,16 @@ struct SlotLoad {
   BlockLoad peaks;                // The floor, and the highest excess within each block.
   std::vector<LoadUnits> excess;  // kSlotsPerBlock elements for each element of peaks.excess.
 
+  // Of one stream with a varying floor: VaryingFloor::fraction, and its max_rate less floor().
+  float floor_fraction = 0;
+  LoadUnits max_floor_excess = 0;
+
   LoadUnits floor() const { return peaks.floor; }
+  // By how much the varying floor exceeds floor() where the load exceeds it by `load_excess`.
+  LoadUnits ComputeFloorExcess(LoadUnits load_excess) const {
+    const auto scaled = static_cast<LoadUnits>(double{floor_fraction} * (floor() + load_excess));
+    return std::min(std::max(scaled - floor(), 0), max_floor_excess);
+  }
   LoadUnits GetSlot(size_t slot) const {
     return floor() + (slot < excess.size() ? excess[slot] : 0);
   }
@@ -81,6 +91,9 @@ LoadUnits FindMaximum(std::span<const LoadUnits> values);
 
 // sums[i] += sign * values[i] for each element of `values`. `sign` is 1 or -1.
 void AddSeries(std::span<const LoadUnits> values, int sign, std::span<LoadUnits> sums);
+
+// sums[i] += sign * load.ComputeFloorExcess(load.excess[i]) for each slot of `load`.
+void AddFloorSeries(const SlotLoad& load, int sign, std::span<LoadUnits> sums);
 
 // Raises each maxima[i] to floor + excess[i], where `excess` continues with zeros.
 void RaiseSeries(LoadUnits floor, std::span<const LoadUnits> excess, std::span<LoadUnits> maxima);

@@ -30,7 +30,8 @@ struct LoadBounds {
   LoadUnits floor = 0;
   LoadUnits peak_load = 0;
   LoadUnits peak_demand = 0;
-  LoadUnits imminent_demand = 0;  // Within this block and the next.
+  LoadUnits imminent_demand = 0;    // Within this block and the next.
+  LoadUnits peak_floor_excess = 0;  // The most by which the varying floors exceed `floor`.
 };
 
 struct PeakSlot {
@@ -61,6 +62,10 @@ class ResourceLedger {
                 const SpareRule& rule);
   // True if the load after a failure of load.failed_node is within `capacity`.
   bool FitsBackup(const ClaimedLoad& load, const ClaimedLoad& replaced, LoadUnits capacity);
+  // True if the sum of the floors, with `load` for `replaced`, is within `capacity`.
+  bool FitsFloor(const SlotLoad& load, const SlotLoad& replaced, LoadUnits capacity) const;
+  // An upper bound of the time until the varying floors stay within `capacity`, or have ended.
+  Duration FindFloorDelay(LoadUnits capacity) const;
   // The sum over all slots of the squared excess over `capacity`, with `load` for `replaced`.
   double SumSquaredExcess(const SlotLoad& load, const SlotLoad& replaced, LoadUnits capacity) const;
 
@@ -105,6 +110,7 @@ class ResourceLedger {
   int64_t first_block_ = 0;
   size_t present_slot_ = 0;  // Within block 0.
   SlotLoad reserved_;
+  SlotLoad varying_floors_;  // What the floors have above reserved_.floor().
   BackupLedger backups_;
 };
 

@@ -53,6 +53,8 @@ struct PlacementRules {
   bool requires_backup_relay = false;  // Whatever `priority` permits.
   const LedgerResource* avoided_backup_link = nullptr;  // No backup of the new path may use it.
   const Region* fallback_region = nullptr;  // Its relays replace those of the stream's region.
+  // If set, the draft may take the lowest rendition in scenes from this stream clock on.
+  std::optional<Duration> min_scene_downgrade_clock;
 };
 
 // Why a reservation could not be placed.
@@ -93,6 +95,10 @@ class StreamPlacer {
                                  const SendOptions& options = {});
   // Starts a new or queued stream at its requested position.
   PlacementFailure PlanAdmission(const PlannedStream& stream);
+  // Starts a new stream whose viewer has just given up a reservation on `former_relay`. Like a
+  // seek, it precedes the queue and takes a lower rendition rather than none.
+  PlacementFailure PlanReplacement(const PlannedStream& stream, NodeIndex former_relay,
+                                   bool can_await_probe);
 
  private:
   // As PlaceStream, with a start burst if the links have capacity for it.

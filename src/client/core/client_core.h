@@ -32,6 +32,9 @@ class ClientCore final : private PlayoutListener {
   void Seek(Duration position, Instant now);    // Clamped to the title. Also resumes.
   void SeekBy(Duration distance, Instant now);  // From the target of a pending play or seek.
   void Stop(Instant now);
+  // After the title's end, the stream is kept for a heartbeat interval or until Stop, so that the
+  // viewer's next play can replace it.
+  void DeferReleaseAtEnd() { defers_release_ = true; }
 
   void HandleReply(const CallAttempt& attempt, const StreamReply& reply, Instant now);
   void HandleCallFailure(const CallAttempt& attempt, std::string_view detail, Instant now);
@@ -146,6 +149,7 @@ class ClientCore final : private PlayoutListener {
 
   bool is_pause_requested_ = false;
   bool is_stop_requested_ = false;
+  bool defers_release_ = false;
   std::optional<Duration> seek_position_;
 
   ServerDirectory& servers_;

@@ -65,6 +65,7 @@ class StreamClient final : public std::enable_shared_from_this<StreamClient>,
   std::optional<StreamSocket> DetachSocket();
 
   const ClientCore& core() const { return core_; }
+  const std::string& public_id() const { return credentials_.public_id; }  // Empty until a reply.
   // No other client uses it. Null without TLS.
   const TlsContext* play_tls() const { return ticket_tls_.get(); }
 

@@ -20,6 +20,8 @@ struct ModelOptions {
   // that learn their relays only from their first call.
   double controller_only_viewer_fraction = 0;
   double cold_cache_viewer_fraction = 0;
+  // Of the set-top viewers' seeks: those that play a title with replaces_stream instead.
+  double replacing_seek_fraction = 0;
   // Replaces both retentions of ControllerOptions, which are too long to simulate.
   std::optional<Duration> parked_stream_retention;
 };

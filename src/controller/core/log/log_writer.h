@@ -33,8 +33,9 @@ class LogWriter {
   // Callbacks run in the order of their records, once those are durable.
   void Append(pb::LogRecord record, Callback on_durable = nullptr);
   // The same for a record that `write` fills in, which saves its allocations and a copy.
-  void AppendInPlace(auto write, Callback on_durable = nullptr) {
-    QueuedBatch& open = GetOpenBatch();
+  // With `joins_previous`, it shares the batch of the record that was just appended.
+  void AppendInPlace(auto write, Callback on_durable = nullptr, bool joins_previous = false) {
+    QueuedBatch& open = joins_previous ? batches_.back() : GetOpenBatch();
     pb::LogRecord& record = *open.batch->add_records();
     write(record);
     open.byte_count += record.ByteSizeLong();
