@@ -99,5 +99,3 @@ relays, so the poll got `queued` up to 0.4 s late, and the next poll's hedge was
    that has queued the call would halve the handshakes.
 2. **Seeks.** A spare connection to the stream's relay would make a seek 44 ms instead of 84 on `regional`, for a second handshake and descriptor for each viewer. Opening
    it only after a viewer's first seek would serve scrubbing at little cost.
-3. **A leader that hears no relay** holds a play at both relays, and the attempt at a controller follows only after 1.84 s. The refusal then takes about 3 s instead of 1.2 s. One of a few hundred
-   seeds with single faults on `rural` failed its bound on pauses of decisions that way. A relay that repeats its calls at the standby when the leader falls silent would shorten it.
