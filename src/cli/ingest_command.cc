@@ -104,9 +104,10 @@ CommandAction ConfigureIngest(CLI::App& command) {
   auto options = std::make_shared<IngestCommandOptions>();
   IngestInputs& inputs = options->inputs;
   TitleBuildOptions& build = options->ingest.build;
-  CLI::Option* files = command.add_option(
-      "FILE", inputs.paths,
-      "Media files, HLS or DASH playlists, traces, CSV manifests or directories");
+  CLI::Option* files =
+      command.add_option("FILE", inputs.paths,
+                         "Media files, HLS or DASH playlists, traces, CSV manifests or "
+                         "directories; subtitle files alone change a published title");
   command.add_option("--title", inputs.title_id, "The title's ID (default: from the file name)")
       ->type_name("ID");
   command.add_option("--name", inputs.name, "The name that viewers see");
@@ -118,6 +119,23 @@ CommandAction ConfigureIngest(CLI::App& command) {
       .add_option("--remove", options->removed_title_ids, "Remove titles; playing streams finish")
       ->type_name("ID")
       ->excludes(files);
+  command
+      .add_option("--remove-subtitles", inputs.removed_subtitle_languages,
+                  "Remove these subtitle tracks of the title that --title names")
+      ->type_name("LANGUAGE")
+      ->needs("--title");
+  CLI::Option* part_count =
+      command
+          .add_option("--part-count", inputs.part_count,
+                      "The number of commands that share the titles of a manifest or directory")
+          ->check(CLI::Range(1, 1'000'000))
+          ->needs(files);
+  part_count->needs(
+      command.add_option("--part-index", inputs.part_index, "The index of this command, from 0")
+          ->check(CLI::NonNegativeNumber)
+          ->needs(part_count));
+  command.add_flag("--force", options->ingest.forces_build,
+                   "Encode a title although its sources and options are unchanged");
   command.add_flag("--allow-shorter", options->ingest.allows_shorter,
                    "Let a file that states no duration, such as MPEG-TS, end within a frame or "
                    "replace a longer title");

@@ -69,6 +69,8 @@ class MediaPlaylistParser {
       track_.duration = std::min(track_.duration + FromSeconds(*seconds), kOpenEnd);
     } else if (line.starts_with("#EXT-X-BYTERANGE:")) {
       byte_range_ = value;
+    } else if (line == "#EXT-X-DISCONTINUITY") {
+      has_discontinuity_ = true;
     } else if (line.starts_with("#EXT-X-KEY:") && ParseAttributes(line)["METHOD"] != "NONE") {
       return MakeInvalidArgument("the segments are encrypted; package the title without a key");
     } else if (line.starts_with("#EXT-X-MAP:") && line != map_line_) {
@@ -86,7 +88,7 @@ class MediaPlaylistParser {
 
   // `byte_range` is "SIZE@OFFSET", "SIZE" to continue after the last segment, or empty.
   Status AddSegment(std::string_view reference, std::string_view byte_range) {
-    PlaylistSegment segment;
+    PlaylistSegment segment{.follows_discontinuity = std::exchange(has_discontinuity_, false)};
     WL_ASSIGN_OR_RETURN(segment.path,
                         ResolveReference(root_directory_, path_.parent_path(), reference));
     if (!byte_range.empty()) {
@@ -113,6 +115,7 @@ class MediaPlaylistParser {
   std::string map_line_;
   std::string byte_range_;
   Bytes range_end_;
+  bool has_discontinuity_ = false;  // Before the next segment.
 };
 
 // The variants and renditions of a multivariant playlist. Each has its URI as an attribute.
@@ -142,6 +145,32 @@ std::string SelectAudioGroup(std::vector<Attributes>& variants) {
 }
 
 }  // namespace
+
+std::optional<std::set<std::string>> ListHlsFiles(const fs::path& path) {
+  const auto master_lines = ReadLines(path);
+  if (!master_lines || std::ranges::none_of(*master_lines, [](const std::string& line) {
+        return line.starts_with("#EXT-X-");
+      })) {
+    return std::nullopt;
+  }
+  const auto list_references = [&](const std::vector<std::string>& lines,
+                                   const fs::path& playlist) {
+    std::set<std::string> files;
+    for (const std::string& line : lines) {
+      const std::string reference = line.starts_with('#') ? ParseAttributes(line)["URI"] : line;
+      const auto file = ResolveReference(path.parent_path(), playlist.parent_path(), reference);
+      if (!reference.empty() && file && *file != path) files.insert(*file);
+    }
+    return files;
+  };
+  const std::set<std::string> direct_files = list_references(*master_lines, path);
+  std::set<std::string> files = direct_files;
+  for (const std::string& file : direct_files) {
+    if (std::error_code ignored; !IsPlaylist(file) || !fs::is_regular_file(file, ignored)) continue;
+    if (const auto lines = ReadLines(file)) files.merge(list_references(*lines, file));
+  }
+  return files;
+}
 
 Result<Playlist> ReadHlsPlaylist(const fs::path& path) {
   WL_ASSIGN_OR_RETURN(const std::vector<std::string> lines, ReadLines(path));

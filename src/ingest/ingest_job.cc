@@ -11,10 +11,12 @@
 
 #include "base/file.h"
 #include "base/quoted_text.h"
+#include "base/random.h"
 #include "base/table_reader.h"
 #include "catalog/unicode_forms.h"
 #include "ingest/equivalent_names.h"
 #include "ingest/playlist.h"
+#include "ingest/playlist_finder.h"
 #include "ingest/rights_columns.h"
 #include "ingest/source_probe.h"
 #include "ingest/subtitle_files.h"
@@ -199,56 +201,134 @@ void MoveSubtitleFiles(IngestJob& job) {
   });
 }
 
+// The title ID and the language in the name of a subtitle file that is given without its media.
+std::pair<std::string, std::string> ParseSubtitleFileName(const fs::path& path,
+                                                          const std::string& title_id) {
+  const std::string stem = NormalizeToNfc(path.stem().string());
+  const size_t dot = !title_id.empty() && (stem + '.').starts_with(title_id + '.')
+                         ? title_id.size()
+                         : stem.rfind('.');
+  const std::string tag = dot < stem.size() ? stem.substr(dot + 1) : "";
+  const std::string language = NormalizeLanguageTag(tag);
+  const bool has_language = language != "und" || tag == "und";
+  return {title_id.empty() ? DeriveTitleId(has_language ? stem.substr(0, dot) : stem) : title_id,
+          language};
+}
+
 class JobCollector {
  public:
   explicit JobCollector(const IngestInputs& inputs) : inputs_(inputs) {}
 
-  IngestJobList CollectJobs() && {
+  IngestJobList CollectJobs() {
     if (inputs_.is_ladder) {
       RecordError(AddJob({.kind = SourceKind::kLadder, .files = inputs_.paths}));
     } else {
-      for (const fs::path& path : inputs_.paths) RecordError(AddPath(path));
+      for (const fs::path& path : inputs_.paths) AddPath(path);
     }
+    AddLinkedFiles();
     for (const fs::path& path : secondary_files_) {
-      if (files_by_title_id_.contains(
-              NormalizeToNfc(inputs_.title_id.value_or(DeriveTitleId(path.stem()))))) {
+      if (FindFileWithTitleId(path)) {
         CountSkippedFile(path);
       } else {
         RecordError(AddJob({.files = {path}}));
       }
     }
+    for (const fs::path& path : playlists_) {
+      if (const fs::path* other = FindFileWithTitleId(path)) {
+        list_.warnings.push_back(fmt::format("skipped {}, whose title ID is also that of {}",
+                                             path.string(), other->string()));
+      } else {
+        RecordError(AddJob({.files = {path}}));
+      }
+    }
+    for (const fs::path& path : subtitle_paths_) RecordError(AddJob({.files = {path}}));
     return std::move(list_);
   }
 
+  // The titles and errors of all parts.
+  size_t entry_count() const { return entry_count_; }
+
  private:
+  // Counts one title or error, and returns whether it belongs to this part. A row has the same
+  // index whether or not this machine can read its file.
+  bool TakeEntry() {
+    return GetPartIndex(entry_count_++, inputs_.part_count) == inputs_.part_index;
+  }
+
   void RecordError(const Status& status) {
-    if (!status) list_.errors.push_back(status.error());
+    if (!status && TakeEntry()) list_.errors.push_back(status.error());
+  }
+
+  // For a directory or manifest that cannot be read. Any part may lack titles, so each reports it.
+  void RecordListingError(const Status& status) {
+    if (status) return;
+    ++entry_count_;
+    list_.errors.push_back(status.error());
+  }
+
+  // Null if the default title ID of `path` is free.
+  const fs::path* FindFileWithTitleId(const fs::path& path) const {
+    const auto entry = files_by_title_id_.find(
+        NormalizeToNfc(inputs_.title_id.value_or(DeriveTitleId(GetDefaultName(path)))));
+    return entry == files_by_title_id_.end() ? nullptr : &entry->second;
+  }
+
+  // A symbolic link is a title unless its target is one already.
+  void AddLinkedFiles() {
+    if (linked_files_.empty()) return;
+    std::error_code error;
+    std::map<fs::path, fs::path> files_by_target;
+    for (const auto& [title_id, file] : files_by_title_id_)
+      files_by_target.emplace(fs::canonical(file, error), file);
+    for (const fs::path& file : secondary_files_)
+      files_by_target.emplace(fs::canonical(file, error), file);
+    for (const fs::path& link : linked_files_) {
+      const auto [entry, is_new] = files_by_target.emplace(fs::canonical(link, error), link);
+      if (is_new || error) {
+        AddDirectoryFile(link);
+      } else {
+        list_.warnings.push_back(fmt::format("skipped the link {}, which is the same file as {}",
+                                             link.string(), entry->second.string()));
+      }
+    }
+  }
+
+  void AddDirectoryFile(const fs::path& path) {
+    if (HasExtension(path, kSecondaryExtensions)) return secondary_files_.push_back(path);
+    RecordError(AddJob({.files = {path}}));
   }
 
   void CountSkippedFile(const fs::path& path) {
     ++list_.skipped_counts_by_extension[boost::to_lower_copy(path.extension().string())];
   }
 
-  Status AddPath(const fs::path& path) {
+  void AddPath(const fs::path& path) {
     std::error_code error;
-    if (fs::is_directory(path, error)) return AddDirectory(path);
-    if (fs::is_regular_file(path, error) && IsManifest(path)) return AddManifest(path);
-    return AddJob({.files = {path}});
+    if (fs::is_directory(path, error)) return RecordListingError(AddDirectory(path));
+    // Last, because a shell pattern also names the subtitle files beside its media files.
+    if (IsSubtitleFile(path)) return subtitle_paths_.push_back(path);
+    if (fs::is_regular_file(path, error) && IsManifest(path))
+      return RecordListingError(AddManifest(path));
+    RecordError(AddJob({.files = {path}}));
   }
 
   Status AddDirectory(const fs::path& directory) {
     WL_ASSIGN_OR_RETURN(const auto* names, ListDirectory(directory));
+    std::ranges::move(playlist_finder_.FindTitlePlaylists(directory, *names),
+                      std::back_inserter(playlists_));
     for (const std::string& name : *names) {
-      if (name.starts_with('.')) continue;
       const fs::path path = directory / name;
+      if (name.starts_with('.') || playlist_finder_.IsPackageFile(path)) continue;
       std::error_code error;
-      if (fs::is_directory(fs::symlink_status(path, error))) {
-        RecordError(AddDirectory(path));
-      } else if (HasExtension(path, kMediaExtensions) ||
+      const fs::file_status status = fs::symlink_status(path, error);
+      if (fs::is_directory(status)) {
+        RecordListingError(AddDirectory(path));
+      } else if (fs::is_symlink(status) && fs::is_directory(path, error)) {
+        list_.warnings.push_back(fmt::format(
+            "skipped {}, a link to a directory; name it to ingest its files", path.string()));
+      } else if (HasMediaExtension(path) ||
                  (boost::iends_with(name, ".csv") && !IsManifest(path))) {
-        RecordError(AddJob({.files = {path}}));
-      } else if (HasExtension(path, kSecondaryExtensions)) {
-        secondary_files_.push_back(path);
+        fs::is_symlink(status) ? linked_files_.push_back(path) : AddDirectoryFile(path);
       } else if (!IsSubtitleFile(path) && !boost::iends_with(name, ".csv")) {
         CountSkippedFile(path);
       }
@@ -273,8 +353,9 @@ class JobCollector {
       return fs::is_regular_file(ParseFileCell(cell, path.parent_path()).front(), ignored);
     };
     const auto report_column = std::bind_front(&JobCollector::ReportUnknownColumn, this, path);
-    return record_error(
-        ReadTable(text, GetManifestColumns(), add_row, {record_error, names_file, report_column}));
+    const Status status =
+        ReadTable(text, GetManifestColumns(), add_row, {record_error, names_file, report_column});
+    return status ? status : status.error().WithContext(path.string());
   }
 
   Status ReportUnknownColumn(const fs::path& manifest, const std::string& name) {
@@ -294,11 +375,19 @@ class JobCollector {
 
   Status AddJob(IngestJob job) {
     const fs::path file = job.files.front();
-    job.title_id = NormalizeToNfc(inputs_.title_id.value_or(
-        job.title_id.empty() ? DeriveTitleId(GetDefaultName(file)) : job.title_id));
+    const bool has_only_subtitles = std::ranges::all_of(job.files, IsSubtitleFile);
+    job.title_id = NormalizeToNfc(inputs_.title_id.value_or(job.title_id));
+    if (job.title_id.empty() && !inputs_.title_id) {
+      job.title_id = has_only_subtitles ? ParseSubtitleFileName(file, "").first
+                                        : DeriveTitleId(GetDefaultName(file));
+    }
     if (inputs_.name) job.name = inputs_.name;
     if (inputs_.description) job.description = inputs_.description;
     WL_RETURN_IF_ERROR(ValidateJob(job));
+    if (has_only_subtitles) return AddSubtitleJob(std::move(job));
+    if (!inputs_.removed_subtitle_languages.empty())
+      return MakeInvalidArgument(
+          "--remove-subtitles changes a published title, and takes no media file");
     if (IsPlaylist(file)) job.kind = SourceKind::kLadder;
     if (job.kind == SourceKind::kMedia && IsTextFile(file)) job.kind = SourceKind::kTrace;
     for (const fs::path& path : job.files) {
@@ -315,11 +404,41 @@ class JobCollector {
     std::ranges::stable_sort(job.subtitle_files, {}, [](const SubtitleFile& subtitle_file) {
       return GetSubtitleFileKind(subtitle_file.path);
     });
+    return RecordJob(std::move(job), file);
+  }
+
+  // Several arguments or rows may give subtitles of one title, which are then one job.
+  Status AddSubtitleJob(IngestJob job) {
+    const fs::path file = job.files.front();
+    for (const fs::path& path : std::exchange(job.files, {})) {
+      if (!sidecar_files_.contains(path.lexically_normal()))
+        job.subtitle_files.push_back({path, ParseSubtitleFileName(path, job.title_id).second});
+    }
+    if (job.subtitle_files.empty()) return {};
+    if (const auto entry = subtitle_job_indexes_.find(job.title_id);
+        entry != subtitle_job_indexes_.end()) {
+      if (entry->second)
+        std::ranges::move(job.subtitle_files,
+                          std::back_inserter(list_.jobs[*entry->second].subtitle_files));
+      return {};
+    }
+    job.removed_subtitle_languages = inputs_.removed_subtitle_languages;
+    const std::string title_id = job.title_id;
+    const size_t index = list_.jobs.size();
+    WL_RETURN_IF_ERROR(RecordJob(std::move(job), file));
+    subtitle_job_indexes_[title_id] =
+        index < list_.jobs.size() ? std::optional(index) : std::nullopt;
+    return {};
+  }
+
+  Status RecordJob(IngestJob job, const fs::path& file) {
     if (const auto [other, is_new] = files_by_title_id_.emplace(job.title_id, file); !is_new) {
       return MakeInvalidArgument("{}: title ID \"{}\" is also that of {}", file.string(),
                                  job.title_id, other->second.string());
     }
-    list_.jobs.push_back(std::move(job));
+    for (const SubtitleFile& subtitle_file : job.subtitle_files)
+      sidecar_files_.insert(subtitle_file.path.lexically_normal());
+    if (TakeEntry()) list_.jobs.push_back(std::move(job));
     return {};
   }
 
@@ -354,7 +473,16 @@ class JobCollector {
 
   const IngestInputs& inputs_;
   IngestJobList list_;
+  size_t entry_count_ = 0;
+  PlaylistFinder playlist_finder_;
+  // These four become titles after the other files, which take precedence.
+  std::vector<fs::path> linked_files_;
   std::vector<fs::path> secondary_files_;
+  std::vector<fs::path> playlists_;
+  std::vector<fs::path> subtitle_paths_;
+  std::set<fs::path> sidecar_files_;  // The subtitle files of the jobs so far.
+  // By title ID. The index is absent if the job belongs to another part.
+  std::map<std::string, std::optional<size_t>> subtitle_job_indexes_;
   std::map<std::string, fs::path> files_by_title_id_;
   std::map<fs::path, std::set<std::string>> names_by_directory_;
 };
@@ -365,15 +493,28 @@ std::string IngestJob::GetName() const {
   return name.value_or(files.empty() ? "" : GetDefaultName(files[0]));
 }
 
+// Each run of `part_count` entries starts at a pseudorandom part. Otherwise, a manifest in which
+// films and their trailers alternate would give all films to half of the parts.
+size_t GetPartIndex(size_t entry_index, size_t part_count) {
+  return (entry_index + DeriveSeed(0, entry_index / part_count) % part_count) % part_count;
+}
+
 Result<IngestJobList> ListIngestJobs(const IngestInputs& inputs) {
-  if (inputs.paths.empty() && inputs.title_id && (inputs.name || inputs.description)) {
-    const IngestJob job{NormalizeToNfc(*inputs.title_id), inputs.name, inputs.description};
+  if (inputs.part_index >= inputs.part_count) {
+    return MakeInvalidArgument("--part-index {} is not below --part-count {}", inputs.part_index,
+                               inputs.part_count);
+  }
+  if (inputs.paths.empty() && inputs.title_id &&
+      (inputs.name || inputs.description || !inputs.removed_subtitle_languages.empty())) {
+    IngestJob job{NormalizeToNfc(*inputs.title_id), inputs.name, inputs.description};
+    job.removed_subtitle_languages = inputs.removed_subtitle_languages;
     WL_RETURN_IF_ERROR(ValidateJob(job));
     return IngestJobList{.jobs = {job}};
   }
   if (inputs.paths.empty()) return MakeInvalidArgument("name a file, a directory or a manifest");
-  IngestJobList list = JobCollector(inputs).CollectJobs();
-  const size_t title_count = list.jobs.size() + list.errors.size();
+  JobCollector collector(inputs);
+  IngestJobList list = collector.CollectJobs();
+  const size_t title_count = collector.entry_count();
   if (title_count == 0) {
     return MakeInvalidArgument(
         "{} contains no media file or trace with a known extension; name each file, or list them "

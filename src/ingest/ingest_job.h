@@ -30,8 +30,10 @@ struct IngestJob {
   std::optional<std::string> name;
   std::optional<std::string> description;
   SourceKind kind = SourceKind::kMedia;
-  std::vector<std::filesystem::path> files;  // Empty to change only the name and description.
+  std::vector<std::filesystem::path> files;  // Empty to keep the media of a published title.
+  // Without `files`, each adds or replaces the track of its language.
   std::vector<SubtitleFile> subtitle_files;
+  std::vector<std::string> removed_subtitle_languages;  // Only without `files`.
 };
 
 // The arguments of `wavelength ingest` that select titles.
@@ -42,6 +44,10 @@ struct IngestInputs {
   std::optional<std::string> title_id;
   std::optional<std::string> name;
   std::optional<std::string> description;
+  std::vector<std::string> removed_subtitle_languages;
+  // Selects one of `part_count` disjoint shares of the titles; see GetPartIndex.
+  size_t part_count = 1;
+  size_t part_index = 0;
 };
 
 struct IngestJobList {
@@ -51,6 +57,10 @@ struct IngestJobList {
   // The files of directories that are no known video, trace, manifest or subtitles.
   std::map<std::string, int> skipped_counts_by_extension;
 };
+
+// The part that gets the title at `entry_index` of the inputs. The parts' counts differ by at most
+// 1, and titles that are appended to the inputs move no other.
+size_t GetPartIndex(size_t entry_index, size_t part_count);
 
 // Fails only if the arguments contradict each other or select nothing.
 Result<IngestJobList> ListIngestJobs(const IngestInputs& inputs);

@@ -45,6 +45,17 @@ Result<CombingCounts> CountCombedPictures(const SourceMedia& source) {
   return counts;
 }
 
+// With its option `interlace`, x265 marks each picture as a field, also if it is given whole
+// frames. No interlaced format has fewer than 48 fields a second, or fields of over 576 lines.
+bool HasFrameFormat(const SourceMedia& source) {
+  constexpr double kMinFieldRate = 40;  // Between 30 frames and 48 fields a second.
+  constexpr int kMaxFieldHeight = 576;
+  const double duration_s = ToSeconds(source.video.end - source.video.start);
+  return source.picture_size.height > kMaxFieldHeight ||
+         (source.frame_rate < kMinFieldRate &&
+          static_cast<double>(source.video.packet_count) < kMinFieldRate * duration_s);
+}
+
 }  // namespace
 
 Result<PictureFormats> ListPictureFormats(const SourceMedia& source) {
@@ -86,6 +97,7 @@ Result<PictureFormats> ListPictureFormats(const SourceMedia& source) {
         "the HEVC video changes between pictures that are fields and pictures that are frames; "
         "export it with one of the two");
   }
+  if (HasFrameFormat(source)) formats.are_fields = false;
   return formats;
 }
 
@@ -125,6 +137,10 @@ Result<std::string> BuildDeinterlaceFilter(const SourceMedia& source) {
       !source.pictures.has_interlaced_picture && source.field_order == FieldOrder::kBottomFirst
           ? "bff"
           : "auto";
+  // The marks of HEVC frames that are coded as fields alternate, so only the first states the
+  // order.
+  if (source.video.codec == "hevc" && source.pictures.has_interlaced_picture)
+    parity = source.pictures.starts_with_top_field.value_or(true) ? "tff" : "bff";
   if (counts.top_first >= kMinOrderFraction * combed_count) parity = "tff";
   if (counts.bottom_first >= kMinOrderFraction * combed_count) parity = "bff";
   return fmt::format("{}:mode=send_field:parity={},", filter, parity);

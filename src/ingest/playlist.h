@@ -2,6 +2,7 @@
 
 #include <filesystem>
 #include <optional>
+#include <set>
 #include <string>
 #include <vector>
 
@@ -17,6 +18,7 @@ struct PlaylistSegment {
   std::filesystem::path path;
   Bytes offset;
   std::optional<Bytes> size;  // Absent for the rest of the file.
+  bool follows_discontinuity = false;
 };
 
 struct PlaylistTrack {
@@ -46,6 +48,10 @@ bool IsPlaylist(const std::filesystem::path& path);
 // Selects the H.264 variants, one rate of each audio track, and the subtitles. Refuses a live or
 // encrypted playlist. Errors name the file and the line.
 Result<Playlist> ReadPlaylist(const std::filesystem::path& path);
+
+// Every file below its directory that an HLS playlist refers to, also through the variants that
+// ReadPlaylist omits or refuses. Absent if `path` is a plain list of files, without an HLS tag.
+std::optional<std::set<std::string>> ListHlsFiles(const std::filesystem::path& path);
 
 // The rest is for the parsers of the two formats.
 

@@ -11,9 +11,9 @@
 #include "base/file.h"
 #include "ingest/file_range.h"
 #include "ingest/playlist.h"
+#include "ingest/segment_check.h"
 #include "ingest/subtitle_cues.h"
 #include "ingest/subtitle_files.h"
-#include "ingest/truncation_check.h"
 #include "media/ts_packet.h"
 
 namespace wavelength {
@@ -27,7 +27,7 @@ constexpr double kToleratedShortfallFraction = 0.02;
 
 Status JoinSegments(const PlaylistTrack& track, const fs::path& output_file) {
   WL_ASSIGN_OR_RETURN(const auto output, OpenFile(output_file, O_WRONLY | O_CREAT | O_TRUNC));
-  for (const auto& [path, offset, size] : track.segments) {
+  for (const auto& [path, offset, size, follows_discontinuity] : track.segments) {
     std::error_code error;
     const Bytes file_size(static_cast<int64_t>(fs::file_size(path, error)));
     if (error) return MakeInvalidArgument("{}: {}", path.string(), error.message());
@@ -40,18 +40,6 @@ Status JoinSegments(const PlaylistTrack& track, const fs::path& output_file) {
   return {};
 }
 
-// FFmpeg resynchronizes silently after a partial MPEG-TS packet, so the joined file shows only a
-// truncation of its last segment. JoinSegments has checked the byte ranges.
-Status CheckSegmentEnds(const PlaylistTrack& track, std::string_view format) {
-  if (format != "mpegts") return {};
-  for (const PlaylistSegment& segment : track.segments) {
-    if (segment.size) continue;
-    if (const Status status = CheckFileEnd(segment.path, format); !status)
-      return status.error().WithContext(segment.path.string());
-  }
-  return {};
-}
-
 Result<SourceMedia> ImportMediaTrack(const PlaylistTrack& track, const fs::path& directory) {
   const fs::path file = directory / boost::replace_all_copy(track.name, "/", "-");
   // FFmpeg would take a playlist's extension for the format.
@@ -59,7 +47,7 @@ Result<SourceMedia> ImportMediaTrack(const PlaylistTrack& track, const fs::path&
       fs::path(file).replace_extension(IsPlaylist(file) ? "" : file.extension());
   WL_RETURN_IF_ERROR(JoinSegments(track, media_file));
   WL_ASSIGN_OR_RETURN(SourceMedia source, ProbeSource(media_file));
-  WL_RETURN_IF_ERROR(CheckSegmentEnds(track, source.format));
+  if (source.format == "mpegts") WL_RETURN_IF_ERROR(CheckTsSegments(track));
   if (const std::string language = NormalizeLanguageTag(track.language); language != "und") {
     // MPEG-TS has only three-letter codes.
     const std::string code = language.size() == 2 ? uloc_getISO3Language(language.c_str()) : "";

@@ -12,7 +12,8 @@ constexpr double kMaxOutsideFraction = 0.1;
 constexpr Duration kMinTimecodeOrigin = 58min;
 
 // The source's timecode, read as the track reads its own.
-std::optional<Duration> GetSourceOrigin(const SubtitleTrack& track, const SourceMedia& source) {
+std::optional<Duration> GetSourceOrigin(const SubtitleTrack& track,
+                                        const SubtitleTimeline& source) {
   std::optional<Timecode> timecode = Timecode::Parse(source.timecode);
   if (!timecode) return std::nullopt;
   const TimecodeRate rate = track.timecode_rate.value_or(TimecodeRate());
@@ -22,8 +23,8 @@ std::optional<Duration> GetSourceOrigin(const SubtitleTrack& track, const Source
 
 }  // namespace
 
-Result<SubtitleOrigin> FindSubtitleOrigin(const SubtitleTrack& track, const SourceMedia& source,
-                                          Duration duration) {
+Result<SubtitleOrigin> FindSubtitleOrigin(const SubtitleTrack& track,
+                                          const SubtitleTimeline& source, Duration duration) {
   const auto count_outside = [&](Duration origin) {
     return std::ranges::count_if(track.cues, [&](const SubtitleCue& cue) {
       return cue.end < origin || cue.start > origin + duration;

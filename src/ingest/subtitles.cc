@@ -181,12 +181,12 @@ class SubtitleWriter {
     }
     WL_ASSIGN_OR_RETURN(std::vector<SubtitleTrack> tracks, ReadSubtitleFile(file.path));
     if (tracks.empty()) WarnOfOmission(name, kNoCues);
-    const SourceMedia& source = sources_.media[0];
+    const SubtitleTimeline& timeline = sources_.file_timeline;
     for (SubtitleTrack& track : tracks) {
-      SubtractSourceGaps(source, track);
+      SubtractSourceGaps(timeline, track);
       WL_ASSIGN_OR_RETURN(
           const SubtitleOrigin origin,
-          FindSubtitleOrigin(track, source, GetStart(source) + sources_.title_duration));
+          FindSubtitleOrigin(track, timeline, timeline.start + sources_.title_duration));
       if (!origin.warning.empty()) observer_.report_warning(name + ": " + origin.warning);
       // The file's name states the language of its first track, unless that and others state
       // theirs.
@@ -194,7 +194,7 @@ class SubtitleWriter {
                              (tracks.size() == 1 || track.language.empty());
       WL_RETURN_IF_ERROR(
           WriteTrack(uses_name ? file.language : NormalizeLanguageTag(track.language), track,
-                     origin.time > 0s ? origin.time : GetStart(source)));
+                     origin.time > 0s ? origin.time : timeline.start));
     }
     return {};
   }
@@ -231,12 +231,7 @@ class SubtitleWriter {
  private:
   static constexpr std::string_view kNoCues = "it is empty or has no cues";
 
-  // Codec delays start the video imperceptibly late.
-  static Duration GetStart(const SourceMedia& source) {
-    return source.video.start > 200ms ? source.video.start : 0us;
-  }
-
-  static void SubtractSourceGaps(const SourceMedia& source, SubtitleTrack& track) {
+  static void SubtractSourceGaps(const SubtitleTimeline& source, SubtitleTrack& track) {
     for (SubtitleCue& cue : track.cues) {
       cue.start = SubtractGaps(cue.start, source.gaps);
       cue.end = SubtractGaps(cue.end, source.gaps);
@@ -250,10 +245,11 @@ class SubtitleWriter {
   // `language` is that of the first track, unless it states its own.
   Status WriteSourceTracks(const SourceMedia& source, std::string language,
                            std::vector<SubtitleTrack>& tracks) {
+    const SubtitleTimeline timeline = GetSubtitleTimeline(source);
     for (SubtitleTrack& track : tracks) {
-      SubtractSourceGaps(source, track);
+      SubtractSourceGaps(timeline, track);
       if (!track.language.empty()) language = track.language;
-      WL_RETURN_IF_ERROR(WriteTrack(std::exchange(language, "und"), track, GetStart(source)));
+      WL_RETURN_IF_ERROR(WriteTrack(std::exchange(language, "und"), track, timeline.start));
     }
     return {};
   }
@@ -279,6 +275,12 @@ class SubtitleWriter {
 };
 
 }  // namespace
+
+SubtitleTimeline GetSubtitleTimeline(const SourceMedia& source) {
+  // Codec delays start the video imperceptibly late.
+  const Duration start = source.video.start > 200ms ? source.video.start : 0us;
+  return {source.timecode, source.frame_rate, start, source.gaps};
+}
 
 Result<std::vector<std::string>> ConvertSubtitles(const SubtitleSources& sources,
                                                   const std::filesystem::path& output_directory,

@@ -8,16 +8,20 @@
 #include "ingest/ingest_job.h"
 #include "ingest/ingest_observer.h"
 #include "ingest/source_probe.h"
+#include "ingest/subtitle_origin.h"
 
 namespace wavelength {
 
 struct SubtitleSources {
-  std::vector<SubtitleFile> files;  // For the first of `media`.
+  std::vector<SubtitleFile> files;
+  SubtitleTimeline file_timeline;
   // With the times of their own files. `video.start` is the time at which the title starts.
   std::vector<SourceMedia> media;
   std::optional<SourceMedia> captioned_video;
   Duration title_duration{};
 };
+
+SubtitleTimeline GetSubtitleTimeline(const SourceMedia& source);
 
 // Writes a WebVTT file to `output_directory` for each subtitle file, text track and caption
 // channel, timed from the first video frame. Omits one without cues, and a track whose language an

@@ -25,13 +25,12 @@ TitleMetadata MakeMetadata(const IngestJob& job) {
   return {.id = job.title_id, .name = job.GetName(), .description = job.description.value_or("")};
 }
 
-Result<uint64_t> WriteCatalog(TitleMetadata metadata, std::span<const FrameIndex> renditions,
-                              const std::filesystem::path& output_directory) {
+Status WriteCatalog(TitleMetadata metadata, std::span<const FrameIndex> renditions,
+                    const std::filesystem::path& output_directory) {
   WL_ASSIGN_OR_RETURN(const PrecomputedTitle title,
                       PrecomputeTitle(std::move(metadata), renditions));
-  WL_RETURN_IF_ERROR(WriteCatalogFile(
-      output_directory / fmt::format("title{}", kCatalogFileExtension), std::span(&title, 1)));
-  return title.entry.version;
+  return WriteCatalogFile(output_directory / fmt::format("title{}", kCatalogFileExtension),
+                          std::span(&title, 1));
 }
 
 bool HasConstantFrameRate(const FrameIndex& trace) {
@@ -43,9 +42,9 @@ bool HasConstantFrameRate(const FrameIndex& trace) {
   return true;
 }
 
-Result<uint64_t> BuildTraceTitle(const IngestJob& job, const TraceOptions& options,
-                                 const std::filesystem::path& output_directory,
-                                 const IngestObserver& observer) {
+Status BuildTraceTitle(const IngestJob& job, const TraceOptions& options,
+                       const std::filesystem::path& output_directory,
+                       const IngestObserver& observer) {
   WL_ASSIGN_OR_RETURN(const std::string text, ReadFile(job.files.front()));
   WL_ASSIGN_OR_RETURN(ImportedTrace trace, ParseTrace(text, options));
   std::ranges::for_each(trace.warnings, observer.report_warning);
@@ -92,13 +91,20 @@ Status CheckKeyframeIntervals(const FrameIndex& index) {
   return {};
 }
 
-Result<uint64_t> BuildMediaTitle(const IngestJob& job, const TitleBuildOptions& options,
-                                 const std::filesystem::path& output_directory,
-                                 const IngestObserver& observer) {
-  WL_ASSIGN_OR_RETURN(const TemporaryDirectory temporary,
-                      TemporaryDirectory::Create(output_directory));
+// Sources that are ready for their encode or copy.
+struct PreparedSources {
+  TitleSources files;
+  Duration skipped_duration{};
+  BuiltSubtitles subtitles;
+};
+
+// Writes the subtitles to `output_directory`. The result refers to files in `scratch_directory`.
+Result<PreparedSources> PrepareSources(const IngestJob& job, bool allows_silent,
+                                       const std::filesystem::path& scratch_directory,
+                                       const std::filesystem::path& output_directory,
+                                       const IngestObserver& observer) {
   WL_ASSIGN_OR_RETURN(TitleSources title_sources,
-                      ProbeTitleSources(job, options.allows_silent, temporary.path(), observer));
+                      ProbeTitleSources(job, allows_silent, scratch_directory, observer));
   auto& [sources, other_files, subtitle_files] = title_sources;
   const bool is_copied = job.kind == SourceKind::kLadder;
   // JoinSourceParts may drop their subtitles.
@@ -113,7 +119,7 @@ Result<uint64_t> BuildMediaTitle(const IngestJob& job, const TitleBuildOptions& 
                                           stream_index, sources[index].video.stream_index));
     }
     WL_RETURN_IF_ERROR(JoinSourceParts(
-        sources[index], temporary.path() / fmt::format("source-{}", index), observer));
+        sources[index], scratch_directory / fmt::format("source-{}", index), observer));
     WL_ASSIGN_OR_RETURN(sources[index].pictures, ListPictureFormats(sources[index]));
   }
   WL_ASSIGN_OR_RETURN(const Duration skipped_duration,
@@ -126,10 +132,22 @@ Result<uint64_t> BuildMediaTitle(const IngestJob& job, const TitleBuildOptions& 
     subtitles.captioned_video->video.start = subtitles.media[index].video.start;
   }
   subtitles.title_duration = sources[0].GetEndTime() - subtitles.media[0].video.start;
-  TitleMetadata metadata = MakeMetadata(job);
-  WL_ASSIGN_OR_RETURN(metadata.subtitle_languages,
-                      ConvertSubtitles(subtitles, output_directory, observer));
+  subtitles.file_timeline = GetSubtitleTimeline(subtitles.media[0]);
+  WL_ASSIGN_OR_RETURN(auto languages, ConvertSubtitles(subtitles, output_directory, observer));
+  return PreparedSources{
+      std::move(title_sources), skipped_duration, {std::move(languages), subtitles.file_timeline}};
+}
 
+Result<BuiltSubtitles> BuildMediaTitle(const IngestJob& job, const TitleBuildOptions& options,
+                                       const std::filesystem::path& output_directory,
+                                       const IngestObserver& observer) {
+  WL_ASSIGN_OR_RETURN(const TemporaryDirectory temporary,
+                      TemporaryDirectory::Create(output_directory));
+  WL_ASSIGN_OR_RETURN(
+      PreparedSources prepared,
+      PrepareSources(job, options.allows_silent, temporary.path(), output_directory, observer));
+  auto& [sources, other_files, subtitle_files] = prepared.files;
+  const bool is_copied = job.kind == SourceKind::kLadder;
   const std::filesystem::path multiplex_file = temporary.path() / "multiplex.ts";
   WL_ASSIGN_OR_RETURN(TranscodedLadder transcoded,
                       is_copied
@@ -138,10 +156,12 @@ Result<uint64_t> BuildMediaTitle(const IngestJob& job, const TitleBuildOptions& 
   WL_ASSIGN_OR_RETURN(const PackagedLadder ladder,
                       PackageLadder(transcoded.multiplex, output_directory));
   if (is_copied) WL_RETURN_IF_ERROR(CheckKeyframeIntervals(ladder.renditions[0]));
-  transcoded.expected.skipped_duration = skipped_duration;
+  transcoded.expected.skipped_duration = prepared.skipped_duration;
   WL_RETURN_IF_ERROR(CompareWithSource(ladder, transcoded.expected));
   WL_RETURN_IF_ERROR(CheckSeeking(ladder, output_directory));
 
+  TitleMetadata metadata = MakeMetadata(job);
+  metadata.subtitle_languages = prepared.subtitles.languages;
   metadata.audio_languages = transcoded.multiplex.audio_languages;
   metadata.content_hash = ladder.content_hash;
   for (const std::string& language : metadata.subtitle_languages) {
@@ -149,17 +169,30 @@ Result<uint64_t> BuildMediaTitle(const IngestJob& job, const TitleBuildOptions& 
                         ReadFile(output_directory / GetSubtitleFileName(language)));
     metadata.content_hash = XXH3_64bits_withSeed(text.data(), text.size(), metadata.content_hash);
   }
-  return WriteCatalog(std::move(metadata), ladder.renditions, output_directory);
+  WL_RETURN_IF_ERROR(WriteCatalog(std::move(metadata), ladder.renditions, output_directory));
+  return prepared.subtitles;
 }
 
 }  // namespace
 
-Result<uint64_t> BuildTitleFiles(const IngestJob& job, const TitleBuildOptions& options,
-                                 const std::filesystem::path& output_directory,
-                                 const IngestObserver& observer) {
-  return job.kind == SourceKind::kTrace
-             ? BuildTraceTitle(job, options.trace, output_directory, observer)
-             : BuildMediaTitle(job, options, output_directory, observer);
+Result<BuiltSubtitles> BuildTitleFiles(const IngestJob& job, const TitleBuildOptions& options,
+                                       const std::filesystem::path& output_directory,
+                                       const IngestObserver& observer) {
+  if (job.kind != SourceKind::kTrace)
+    return BuildMediaTitle(job, options, output_directory, observer);
+  WL_RETURN_IF_ERROR(BuildTraceTitle(job, options.trace, output_directory, observer));
+  return BuiltSubtitles();
+}
+
+Result<BuiltSubtitles> BuildSubtitleFiles(const IngestJob& job,
+                                          const std::filesystem::path& output_directory,
+                                          const IngestObserver& observer) {
+  WL_ASSIGN_OR_RETURN(const TemporaryDirectory temporary,
+                      TemporaryDirectory::Create(output_directory));
+  WL_ASSIGN_OR_RETURN(
+      const PreparedSources prepared,
+      PrepareSources(job, /*allows_silent=*/true, temporary.path(), output_directory, observer));
+  return prepared.subtitles;
 }
 
 }  // namespace wavelength

@@ -71,6 +71,7 @@ Result<Publication> FetchPublication(ClusterClient& controllers, std::string_vie
     if (!status && status.error().code != ErrorCode::kUnavailable) return status.error();
   }
   state.version = record.current_version();
+  if (current) state.record = *current;
   state.revision = record.revision();
   state.is_taken_down = record.is_taken_down();
   state.precondition = fmt::format("revision={}&fence={}&confirmation={}",
@@ -179,6 +180,15 @@ Status PublicationClient::RecordVersion(pb::VersionRecord version, const LabelCh
                        .target = fmt::format("{}?{}&{}", path_, query, state.precondition),
                        .body = version.SerializeAsString()};
   });
+}
+
+Status PublicationClient::RecordSource(const pb::TitleSource& source) {
+  HttpRequest request{
+      .method = "PUT",
+      .target = fmt::format("{}/source?version={}", path_, FormatHexWord(initial_state_.version)),
+      .body = source.SerializeAsString()};
+  WL_RETURN_IF_ERROR(controllers_->FetchBody(std::move(request), {.timeout = kControllerTimeout}));
+  return {};
 }
 
 Status PublicationClient::ChangeLabel(const LabelChange& change) {

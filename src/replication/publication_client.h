@@ -12,6 +12,7 @@ struct Publication {
   std::string title_id;  // As the catalog spells it; see TitleRegistry::ResolveId.
   uint64_t version = 0;  // 0 if the title is not published.
   std::optional<pb::TitleLabel> label;
+  pb::VersionRecord record;  // Of `version`.
   uint64_t revision = 0;
   bool is_taken_down = false;
   // The query of a request that is valid only in this state.
@@ -62,6 +63,8 @@ class PublicationClient {
   // The label of `version` applies only if the title has none, and `change` overrides both.
   Status RecordVersion(pb::VersionRecord version, const LabelChange& change,
                        const std::vector<std::string>& failed_origins);
+  // Replaces the source of the initial version, if that is still current. It is no new revision.
+  Status RecordSource(const pb::TitleSource& source);
   // These two fail with kNotFound if the title is not published. Playing streams continue.
   Status ChangeLabel(const LabelChange& change);
   Status RemoveTitle();

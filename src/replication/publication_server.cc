@@ -64,6 +64,7 @@ void PublicationServer::AddRoutes(HttpRouter& router, ControllerHooks hooks) {
   add_route("GET", "/v1/publications/{id}/origins", &PublicationServer::GetUploadPlan);
   add_route("PUT", "/v1/publications/{id}", &PublicationServer::PublishVersion);
   add_route("PUT", "/v1/publications/{id}/confirmation", &PublicationServer::ConfirmPublication);
+  add_route("PUT", "/v1/publications/{id}/source", &PublicationServer::RecordSource);
   add_route("PATCH", "/v1/publications/{id}", &PublicationServer::ChangeLabel);
   add_route("DELETE", "/v1/publications/{id}", &PublicationServer::RemovePublication);
   add_route("POST", "/v1/catalog/refresh", &PublicationServer::RefreshRegistry);
@@ -245,6 +246,17 @@ Result<HttpResponse> PublicationServer::ConfirmPublication(const ServerRequest& 
   // The command may repeat one that has changed the record, and has failed to copy it.
   WL_ASSIGN_OR_RETURN(const pb::TitleRecord record, store_.ReadRecord(title_id));
   if (record.current_version() != 0) WL_RETURN_IF_ERROR(LogOnOrigins(record));
+  return MakeEmptyResponse();
+}
+
+Result<HttpResponse> PublicationServer::RecordSource(const ServerRequest& request) {
+  WL_ASSIGN_OR_RETURN(const auto source, ParseMessageBody<pb::TitleSource>(request.body));
+  WL_ASSIGN_OR_RETURN(const auto version, FindHexParameter(request, "version"));
+  if (!version) return MakeInvalidArgument("the query lacks the parameter version");
+  WL_RETURN_IF_ERROR(store_.UpdateRecord(request.path_parameters[0], [&](pb::TitleRecord& record) {
+    pb::VersionRecord* current = FindMutableVersion(record, record.current_version());
+    if (current && record.current_version() == *version) *current->mutable_source() = source;
+  }));
   return MakeEmptyResponse();
 }
 

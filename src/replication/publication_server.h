@@ -29,6 +29,7 @@ class PublicationServer {
   Result<HttpResponse> GetUploadPlan(const ServerRequest& request);
   Result<HttpResponse> PublishVersion(const ServerRequest& request);
   Result<HttpResponse> ConfirmPublication(const ServerRequest& request);
+  Result<HttpResponse> RecordSource(const ServerRequest& request);
   Result<HttpResponse> ChangeLabel(const ServerRequest& request);
   Result<HttpResponse> RemovePublication(const ServerRequest& request);
   Result<HttpResponse> RefreshRegistry(const ServerRequest& request);

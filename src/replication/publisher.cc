@@ -1,12 +1,16 @@
 #include "replication/publisher.h"
 
+#include <xxhash.h>
+
 #include <deque>
 #include <future>
 
+#include "base/number_text.h"
 #include "base/quoted_text.h"
 #include "catalog/unicode_forms.h"
 #include "replication/message_body.h"
 #include "replication/replica_client.h"
+#include "replication/replica_tokens.h"
 #include "replication/store_backup.h"
 #include "replication/title_manifest.h"
 
@@ -14,6 +18,7 @@ namespace wavelength {
 namespace {
 
 constexpr Duration kBackupTimeout = 5min;
+constexpr Duration kBlockTimeout = 10s;
 constexpr Duration kRestoreTimeout = 30min;
 // A plan is replaced if one of its origins is drained or revoked during the upload.
 constexpr int kMaxPlanCount = 3;
@@ -22,6 +27,42 @@ struct UploadOutcome {
   pb::VersionRecord version;
   std::vector<std::string> failed_origins;
 };
+
+ReplicaClient MakeReplicaClient(const ClusterAccess& cluster, const pb::UploadPlan& plan) {
+  return {plan.upload_token().empty() ? cluster.operator_token : plan.upload_token(), cluster.tls};
+}
+
+std::string GetWriteToken(const pb::UploadPlan& plan, const pb::OriginAddress& origin) {
+  const auto& tokens = plan.write_tokens_by_origin();
+  return tokens.contains(origin.name()) ? tokens.at(origin.name()) : "";
+}
+
+void EraseOriginsWithoutMedia(const pb::VersionRecord& version, pb::UploadPlan& plan) {
+  auto& origins = *plan.mutable_origins();
+  const auto lacks_media = [&](const pb::OriginAddress& origin) {
+    return std::ranges::count(version.origins(), origin.name()) == 0;
+  };
+  origins.erase(std::ranges::remove_if(origins, lacks_media).begin(), origins.end());
+}
+
+Result<std::string> FetchVerifiedFile(ReplicaClient& client, const pb::UploadPlan& plan,
+                                      const pb::OriginAddress& origin, uint64_t version,
+                                      const pb::TitleFile& file) {
+  std::string contents;
+  while (std::ssize(contents) < file.size_bytes()) {
+    HttpRequest request{.target =
+                            fmt::format("/v1/replicas/{}/{}?offset={}", FormatHexWord(version),
+                                        file.name(), contents.size())};
+    request.headers.Add(kWriteTokenHeader, GetWriteToken(plan, origin));
+    WL_ASSIGN_OR_RETURN(
+        const HttpResponse response,
+        client.SendRequest(origin.public_url(), std::move(request), {.timeout = kBlockTimeout}));
+    if (response.body.empty()) break;
+    contents += response.body;
+  }
+  if (XXH3_64bits(contents.data(), contents.size()) == file.checksum()) return contents;
+  return MakeError(ErrorCode::kDataLoss, "its checksum is not {}", FormatHexWord(file.checksum()));
+}
 
 // Uploads in parallel, and replaces each origin that fails with the next one of the plan, first
 // from a site without a replica.
@@ -37,8 +78,7 @@ Result<UploadOutcome> UploadReplicas(ReplicaClient& client, const pb::UploadPlan
     const auto origin = std::ranges::min_element(candidates, {}, [&](const auto& candidate) {
       return replica_counts_by_site[candidate.site()] > 0;
     });
-    const auto& tokens = plan.write_tokens_by_origin();
-    const std::string token = tokens.contains(origin->name()) ? tokens.at(origin->name()) : "";
+    const std::string token = GetWriteToken(plan, *origin);
     uploads.emplace_back(*origin,
                          std::async(std::launch::async, &ReplicaClient::UploadVersion, &client,
                                     origin->public_url(), token, manifest, directory));
@@ -80,21 +120,47 @@ Result<UploadOutcome> UploadReplicas(ReplicaClient& client, const pb::UploadPlan
 
 Status PublishTitle(PublicationClient& client, const pb::TitleManifest& manifest,
                     const std::filesystem::path& directory, const LabelChange& label,
-                    const WarningListener& report_warning) {
-  const ClusterAccess& cluster = client.cluster();
+                    const WarningListener& report_warning, const PublishOptions& options) {
   WL_ASSIGN_OR_RETURN(const auto title, OpenTitleDirectory(directory));
   for (int plan_count = 1;; ++plan_count) {
-    WL_ASSIGN_OR_RETURN(const pb::UploadPlan plan, client.FetchUploadPlan());
-    ReplicaClient origins(
-        plan.upload_token().empty() ? cluster.operator_token : plan.upload_token(), cluster.tls);
+    WL_ASSIGN_OR_RETURN(pb::UploadPlan plan, client.FetchUploadPlan());
+    if (options.reuses_media) EraseOriginsWithoutMedia(client.initial_state().record, plan);
+    ReplicaClient origins = MakeReplicaClient(client.cluster(), plan);
     WL_ASSIGN_OR_RETURN(UploadOutcome upload,
                         UploadReplicas(origins, plan, manifest, directory, report_warning));
     upload.version.mutable_label()->set_name(title->name());
     upload.version.mutable_label()->set_description(title->description());
+    if (options.source) *upload.version.mutable_source() = *options.source;
     Status status = client.RecordVersion(upload.version, label, upload.failed_origins);
     if (status || status.error().code != ErrorCode::kConflict || plan_count == kMaxPlanCount)
       return status;
   }
+}
+
+Status DownloadTitleFiles(PublicationClient& client, const std::filesystem::path& directory) {
+  const pb::VersionRecord& version = client.initial_state().record;
+  WL_ASSIGN_OR_RETURN(pb::UploadPlan plan, client.FetchUploadPlan());
+  EraseOriginsWithoutMedia(version, plan);
+  ReplicaClient replica_client = MakeReplicaClient(client.cluster(), plan);
+  // An origin that fails moves to the end, so that a silent one delays only one file.
+  std::vector<pb::OriginAddress> origins(plan.origins().begin(), plan.origins().end());
+  const auto download_file = [&](const pb::TitleFile& file) -> Status {
+    std::string failures;
+    for (size_t attempt = 0; attempt < origins.size(); ++attempt) {
+      const Result<std::string> contents =
+          FetchVerifiedFile(replica_client, plan, origins[0], version.manifest().version(), file);
+      if (contents) return WriteFileAtomically(directory / file.name(), *contents, {.sync = false});
+      failures += fmt::format("; {}: {}", origins[0].name(), contents.error().message);
+      std::ranges::rotate(origins, origins.begin() + 1);
+    }
+    return MakeError(ErrorCode::kUnavailable, "no origin supplies {} of {}{}", file.name(),
+                     DescribeVersion(version.manifest()), failures);
+  };
+  WL_RETURN_IF_ERROR(ValidateManifest(version.manifest()));
+  for (const pb::TitleFile& file : version.manifest().files()) {
+    if (!IsMediaFileName(file.name())) WL_RETURN_IF_ERROR(download_file(file));
+  }
+  return {};
 }
 
 Status RemoveTitle(const ClusterAccess& cluster, std::string_view title_id) {

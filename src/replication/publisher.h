@@ -13,6 +13,13 @@ namespace wavelength {
 
 using WarningListener = std::function<void(std::string_view message)>;
 
+struct PublishOptions {
+  std::optional<pb::TitleSource> source;
+  // The directory lacks the media files. They are those of the client's initial version, so only
+  // its origins get the new one.
+  bool reuses_media = false;
+};
+
 // Publishes the files of `directory`, which has no subdirectories: exactly one catalog file of one
 // title (*.catalog), its media (*.ts), and others that controllers also need, such as subtitles.
 // File names consist of letters, digits, '.', '_' and '-'.
@@ -25,7 +32,11 @@ using WarningListener = std::function<void(std::string_view message)>;
 Status PublishTitle(
     PublicationClient& client, const pb::TitleManifest& manifest,
     const std::filesystem::path& directory, const LabelChange& label = {},
-    const WarningListener& report_warning = [](std::string_view) {});
+    const WarningListener& report_warning = [](std::string_view) {},
+    const PublishOptions& options = {});
+
+// Writes the files of the client's initial version, except its media, to `directory`.
+Status DownloadTitleFiles(PublicationClient& client, const std::filesystem::path& directory);
 
 // Removes a title from the catalog; playing streams finish. kNotFound if it is not published.
 Status RemoveTitle(const ClusterAccess& cluster, std::string_view title_id);

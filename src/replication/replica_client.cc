@@ -68,6 +68,7 @@ Status ReplicaClient::DownloadVersion(const pb::VersionRecord& version,
     return HasIntactReplica(version, source->name());
   });
 
+  directory.StageSharedMedia(manifest);
   for (const pb::TitleFile& file : directory.ListMissingFiles(manifest)) {
     const std::filesystem::path path = directory.GetPath(manifest.version()) / file.name();
     WL_RETURN_IF_ERROR(RemoveIfOtherType(path, std::filesystem::file_type::regular));

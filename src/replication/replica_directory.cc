@@ -2,6 +2,7 @@
 
 #include <fcntl.h>
 #include <spdlog/spdlog.h>
+#include <sys/stat.h>
 
 #include "base/number_text.h"
 #include "base/parallel_for.h"
@@ -105,6 +106,38 @@ std::vector<pb::TitleFile> ReplicaDirectory::ListMissingFiles(
   return files;
 }
 
+void ReplicaDirectory::StageSharedMedia(const pb::TitleManifest& manifest) {
+  std::vector<std::shared_ptr<const Replica>> others = ListReplicas();
+  std::erase_if(others, [&](const auto& replica) {
+    return replica->title_id != manifest.title_id() || replica->version == manifest.version();
+  });
+  if (others.empty()) return;
+  for (const pb::TitleFile& file : ListMissingFiles(manifest)) {
+    if (!IsMediaFileName(file.name())) continue;
+    for (const auto& other : others) {
+      if (!other->HasIntactFile(file)) continue;
+      const Status status =
+          StageLink(GetPath(other->version) / file.name(), manifest.version(), file);
+      if (status) break;
+      spdlog::warn("{} cannot share a file: {}", DescribeVersion(manifest), status.error().message);
+    }
+  }
+}
+
+Status ReplicaDirectory::StageLink(const fs::path& path, uint64_t version,
+                                   const pb::TitleFile& file) {
+  WL_RETURN_IF_ERROR(CreateDirectories(incoming_path_));
+  WL_ASSIGN_OR_RETURN(TemporaryDirectory directory, TemporaryDirectory::Create(incoming_path_));
+  IncomingFile incoming{std::move(directory)};
+  std::error_code error;
+  fs::create_hard_link(path, incoming.GetPath(), error);
+  if (error) fs::copy_file(path, incoming.GetPath(), error);  // The file system has no hard links.
+  if (error) return MakeError(ErrorCode::kIo, "{}: {}", path.native(), error.message());
+  // Without O_NONBLOCK, a FIFO that has replaced the file would block the call.
+  WL_ASSIGN_OR_RETURN(incoming.descriptor, OpenFile(incoming.GetPath(), O_RDONLY | O_NONBLOCK));
+  return StageFile(incoming, version, file);
+}
+
 Result<IncomingFile> ReplicaDirectory::CreateIncomingFile() const {
   WL_RETURN_IF_ERROR(CreateDirectories(incoming_path_));
   WL_ASSIGN_OR_RETURN(TemporaryDirectory directory, TemporaryDirectory::Create(incoming_path_));
@@ -197,8 +230,14 @@ void ReplicaDirectory::RemoveStaleIncomingFiles() const {
   if (!paths) return;
   const auto cutoff = fs::file_time_type::clock::now() - kIncomingFileRetention;
   for (const fs::path& path : *paths) {
+    // A staged hard link has the modification time of its former version, so only the change time
+    // tells when it was staged.
+    struct stat status{};
     std::error_code ignored;
-    if (fs::last_write_time(path, ignored) < cutoff) fs::remove_all(path, ignored);
+    const bool is_new_link =
+        ::stat(path.c_str(), &status) == 0 && S_ISREG(status.st_mode) && status.st_nlink > 1 &&
+        std::chrono::seconds(std::time(nullptr) - status.st_ctime) < kIncomingFileRetention;
+    if (!is_new_link && fs::last_write_time(path, ignored) < cutoff) fs::remove_all(path, ignored);
   }
 }
 

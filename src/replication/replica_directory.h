@@ -48,6 +48,9 @@ class ReplicaDirectory {
 
   // The files that InstallVersion still needs.
   std::vector<pb::TitleFile> ListMissingFiles(const pb::TitleManifest& manifest) const;
+  // Stages each missing media file that another version of the title has too, as a hard link. It
+  // reads the file, and skips one that is damaged.
+  void StageSharedMedia(const pb::TitleManifest& manifest);
   Result<IncomingFile> CreateIncomingFile() const;
   // kDataLoss unless `incoming` has the checksum of `expected`.
   Status StageFile(const IncomingFile& incoming, uint64_t version, const pb::TitleFile& expected);
@@ -72,6 +75,7 @@ class ReplicaDirectory {
   };
 
   std::filesystem::path GetStagedPath(uint64_t version, const pb::TitleFile& file) const;
+  Status StageLink(const std::filesystem::path& path, uint64_t version, const pb::TitleFile& file);
   Status RegisterReplica(uint64_t version);
   void RecordDamage(uint64_t version, const std::string& title_id, const Error& damage);
 

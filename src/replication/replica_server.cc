@@ -90,6 +90,7 @@ Result<HttpResponse> ReplicaServer::InstallReplica(const ServerRequest& request)
   pb::TitleManifest missing;
   if (directory_.RetainIfIntact(manifest)) return MakeMessageResponse(missing);
   WL_RETURN_IF_ERROR(AuthorizeWrite(request));
+  directory_.StageSharedMedia(manifest);
   for (const pb::TitleFile& file : directory_.ListMissingFiles(manifest))
     *missing.add_files() = file;
   if (missing.files().empty()) WL_RETURN_IF_ERROR(directory_.InstallVersion(manifest));

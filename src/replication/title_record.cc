@@ -44,6 +44,8 @@ pb::VersionRecord* FindMutableVersion(pb::TitleRecord& record, uint64_t version)
 }
 
 void SetCurrentVersion(pb::TitleRecord& record, const pb::VersionRecord& version) {
+  // Only the current version's source is read, and each retired one would enlarge the record.
+  for (pb::VersionRecord& other : *record.mutable_versions()) other.clear_source();
   record.set_current_version(GetVersionNumber(version));
   pb::VersionRecord* existing = FindMutableVersion(record, record.current_version());
   pb::VersionRecord& current = existing ? *existing : *record.add_versions();

@@ -83,6 +83,75 @@ TEST_F(IngestJobTest, EverySourceOfATitleIdGivesItsComposedForm) {
               ElementsAre(HasMessage("is also that of")));
 }
 
+TEST_F(IngestJobTest, ALinkIsATitleUnlessItsTargetIsOne) {
+  RunScript(R"(mkdir archive other; touch archive/film.mp4 other/news.mp4; cd archive
+      ln -s film.mp4 alias.mp4; ln -s ../other/news.mp4 first.mp4; ln -s first.mp4 second.mp4
+      ln -s . loop; ln -s absent.mp4 dangling.mp4; ln -s self.mp4 self.mp4)");
+  const IngestJobList list = ListIngestJobs({.paths = {GetPath("archive")}}).value();
+  EXPECT_THAT(list.jobs, ElementsAre(HasTitleId("film"), HasTitleId("first")));
+  EXPECT_THAT(list.errors, ElementsAre(HasMessage("dangling.mp4"), HasMessage("self.mp4")));
+  EXPECT_THAT(list.warnings, ElementsAre(HasSubstr("loop, a link to a directory"),
+                                         HasSubstr("alias.mp4, which is the same file as"),
+                                         HasSubstr("second.mp4, which is the same file as")));
+}
+
+TEST_F(IngestJobTest, SubtitleFilesAloneAreOneJobForEachTitle) {
+  RunScript(R"(touch the.film.de.stl the.film.pt_BR.ttml news.mp4 news.en.srt plain.srt
+      printf 'file,id\nthe.film.de.stl|news.en.srt,other\nplain.srt,other\n' > list.csv)");
+  const auto has_language = [](const char* language) {
+    return Field(&SubtitleFile::language, language);
+  };
+  const IngestJobList list =
+      ListIngestJobs({.paths = {GetPath("news.en.srt"), GetPath("news.mp4"),
+                                GetPath("the.film.de.stl"), GetPath("the.film.pt_BR.ttml")}})
+          .value();
+  ASSERT_THAT(list.jobs, ElementsAre(HasTitleId("news"), HasTitleId("the.film")));
+  EXPECT_THAT(list.errors, ElementsAre());
+  EXPECT_THAT(list.jobs[1].files, ElementsAre());
+  EXPECT_THAT(list.jobs[1].subtitle_files, ElementsAre(has_language("de"), has_language("pt-br")));
+  EXPECT_THAT(
+      ListIngestJobs({.paths = {GetPath("list.csv")}})->jobs,
+      ElementsAre(Field(&IngestJob::subtitle_files,
+                        ElementsAre(has_language("de"), has_language("en"), has_language("und")))));
+}
+
+TEST_F(IngestJobTest, PartsShareTheRowsWhetherOrNotTheirFilesExist) {
+  RunScript("touch {0..9}.mp4; (echo file; ls *.mp4) > list.csv");
+  const auto list_part = [&](size_t index) {
+    return ListIngestJobs({.paths = {GetPath("list.csv")}, .part_count = 4, .part_index = index})
+        .value();
+  };
+  std::map<std::string, size_t> parts_by_title_id;
+  for (size_t index = 0; index < 4; ++index) {
+    const IngestJobList list = list_part(index);
+    EXPECT_NEAR(list.jobs.size(), 2.5, 0.5);
+    for (const IngestJob& job : list.jobs)
+      EXPECT_TRUE(parts_by_title_id.emplace(job.title_id, index).second);
+  }
+  ASSERT_EQ(parts_by_title_id.size(), 10);
+
+  RunScript("rm 2.mp4; touch new.mp4; echo new.mp4 >> list.csv");
+  for (size_t index = 0; index < 4; ++index) {
+    const IngestJobList list = list_part(index);
+    EXPECT_EQ(list.errors.size(), index == parts_by_title_id["2"] ? 1 : 0);
+    for (const IngestJob& job : list.jobs)
+      EXPECT_EQ(parts_by_title_id.emplace(job.title_id, index).first->second, index);
+  }
+  EXPECT_EQ(parts_by_title_id.size(), 11);
+
+  RunScript("sed -i 1s/$/,embargo/ list.csv");
+  for (size_t index = 0; index < 4; ++index)
+    EXPECT_THAT(list_part(index).errors, ElementsAre(HasMessage("resembles")));
+  EXPECT_THAT(ListIngestJobs({.paths = {GetPath("")}, .part_count = 4, .part_index = 4}).error(),
+              HasMessage("is not below"));
+}
+
+TEST(GetPartIndexTest, SpreadsAlternatingRowsOverAllParts) {
+  std::array<int, 4> even_row_counts{};
+  for (size_t index = 0; index < 4000; index += 2) ++even_row_counts.at(GetPartIndex(index, 4));
+  for (const int count : even_row_counts) EXPECT_NEAR(count, 500, 50);
+}
+
 TEST_F(IngestJobTest, RefusesInvalidOrSharedTitleId) {
   RunScript("touch a.mp4 b.mp4");
   EXPECT_THAT(ListIngestJobs({.paths = {GetPath("a.mp4")}, .title_id = "../x"})->errors,

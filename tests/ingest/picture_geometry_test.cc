@@ -81,6 +81,17 @@ TEST_F(PictureGeometryTest, WeavesHevcPicturesThatAreFields) {
   EXPECT_THAT(BuildTitle({"mixed.ts"}).error().message, HasSubstr("pictures that are fields"));
 }
 
+TEST_F(PictureGeometryTest, DoesNotWeaveHevcFramesThatAreMarkedAsFields) {
+  RunScript(kMotionSource + R"(for order in tff bff; do
+        generate $MOTION -vf interlace=$order:lowpass=0 -c:v libx265 \
+            -x265-params interlace=$order:qp=10:ctu=16:pools=none:log-level=error $order.ts
+      done)"s);
+  for (const char* name : {"tff.ts", "bff.ts"}) {
+    ExpectEveryFieldInOrder(name);
+    EXPECT_THAT(ProbeValues("v", "stream=height"), Each("48")) << name;
+  }
+}
+
 TEST_F(PictureGeometryTest, OmitsTheBlankingLinesOfD10) {
   RunScript(R"(generate -f lavfi -i color=black:s=720x576:r=25:d=0.08,pad=720:608:0:32:white \
       -aspect 16:9 -c:v mpeg2video -pix_fmt yuv422p -g 1 -flags +ildct -top 1 in.mxf

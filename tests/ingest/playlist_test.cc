@@ -1,5 +1,6 @@
 #include "ingest/playlist.h"
 
+#include "ingest/segment_check.h"
 #include "tests/ingest/audio_fixture.h"
 
 namespace wavelength {
@@ -39,7 +40,7 @@ class PlaylistTest : public AudioFixture {
     std::string text;
     for (const PlaylistTrack& track : playlist->tracks) {
       text += fmt::format("[{}]", AudioTrackTag{track.language, track.role}.Format());
-      for (const auto& [path, offset, size] : track.segments) {
+      for (const auto& [path, offset, size, follows_discontinuity] : track.segments) {
         text += ' ' + path.lexically_relative(GetPath("")).string();
         if (size) text += fmt::format("({}@{})", size->count(), offset.count());
       }
@@ -71,6 +72,45 @@ TEST_F(PlaylistTest, RefusesATruncatedSegmentBeforeTheLast) {
   const auto title = BuildTitle({"track0.m3u8"});
   ASSERT_FALSE(title);
   EXPECT_THAT(title.error().message, HasSubstr("track00.ts: the file is truncated"));
+}
+
+TEST_F(PlaylistTest, RefusesASegmentThatIsCutBetweenTwoPackets) {
+  // The first packager continues the continuity counters, and the second restarts them.
+  for (const char* packager : {"-f hls -hls_time 1 -hls_playlist_type vod index.m3u8",
+                               "-f segment -segment_time 1 -segment_list index.m3u8 index%d.ts"}) {
+    RunScript(fmt::format("generate $V $A -c:v libx264 -g 25 -c:a aac {}", packager));
+    EXPECT_EQ(BuildTitle({"index.m3u8"}).value()->frame_count(), 100) << packager;
+    const PlaylistTrack track = ReadPlaylist(GetPath("index.m3u8"))->tracks.at(0);
+    const std::string segment = ReadFile(GetPath("index1.ts")).value();
+    for (const size_t lost_count : {1, 2, 16, 32, 50}) {
+      WriteFileAtomically(GetPath("index1.ts"),
+                          segment.substr(0, segment.size() - lost_count * kTsPacketSize),
+                          {.sync = false})
+          .value();
+      const Status status = CheckTsSegments(track);
+      ASSERT_FALSE(status) << packager << ' ' << lost_count;
+      EXPECT_THAT(status.error().message, HasSubstr("index1.ts is truncated"));
+    }
+    EXPECT_THAT(BuildTitle({"index.m3u8"}).error().message, HasSubstr("index1.ts is truncated"));
+  }
+}
+
+TEST_F(PlaylistTest, APackageInADirectoryIsOneTitle) {
+  RunScript(R"(mkdir -p dawn/{avc,hevc} locked cmaf
+      touch film.ts dawn/{trailer.mp4,avc/1.ts,hevc/1.ts} locked/1.ts
+      printf '#EXTM3U\n#EXTINF:1,\nfilm.ts\n' > favorites.m3u8
+      printf '#EXTM3U\n#EXTINF:1,\n1.ts\n#EXT-X-ENDLIST\n' | tee dawn/{avc,hevc}/index.m3u8
+      printf '#EXTM3U\n#EXT-X-KEY:METHOD=AES-128\n1.ts\n' > locked/index.m3u8
+      printf '#EXTM3U\n#EXT-X-STREAM-INF:CODECS="%s"\n%s/index.m3u8\n' avc1 avc hvc1 hevc | sed '4d' > dawn/master.m3u8
+      generate $V $A -t 1 -f dash -single_file 1 -hls_playlist 1 cmaf/film.mpd)");
+  const IngestJobList list = ListIngestJobs({.paths = {GetPath("")}}).value();
+  std::vector<std::string> files;
+  for (const IngestJob& job : list.jobs)
+    files.push_back(job.files.at(0).lexically_relative(GetPath("")));
+  EXPECT_THAT(files,
+              ElementsAre("dawn/trailer.mp4", "film.ts", "dawn/master.m3u8", "locked/index.m3u8"));
+  EXPECT_THAT(list.warnings, ElementsAre(HasSubstr("film.mpd, whose title ID is also that of")));
+  EXPECT_THAT(ListIngestJobs({.paths = {GetPath("cmaf")}})->jobs, testing::SizeIs(1));
 }
 
 TEST_F(PlaylistTest, ImportsCmafThroughEitherPlaylist) {
