@@ -133,7 +133,7 @@ struct ClusterConfig {
   // shortens startups and saves most padding. It is off because it finds no bottleneck that matches
   // no known link, and has not run at the full size. Turn it on once the drop and fault matrices
   // are as good as with probes; see journal/measuring-with-media.md.
-  bool measure_with_media = false;
+  bool measure_with_media = true;
   std::optional<TlsConfig> tls;
   HttpLimitsConfig http;
   AuditConfig audit;

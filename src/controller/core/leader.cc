@@ -74,6 +74,7 @@ Leader::Leader(const ControllerOptions& options, ControllerEffects& effects,
       log_(context_, position.sequence) {
   if (options.layout.is_measured_with_media) {
     media_links_.emplace(context_, sessions_, link_writer_, shares_);
+    late_delivery_.emplace(context_, sessions_, link_writer_);
     return;
   }
   shared_links_.emplace(context_, sessions_, link_writer_, shares_);
@@ -185,6 +186,7 @@ void Leader::HandleNodeMessage(ConnectionId connection, const pb::NodeMessage& m
     ReplanStreamsOfRelay(*node);
   }
   shares_.HandleMessage(*node, message);
+  if (late_delivery_) late_delivery_->HandleMessage(*node, message);
   if (media_links_) return media_links_->HandleMessage(*node, message);
   shared_links_->HandleMessage(*node, message);
   delivery_->HandleMessage(*node, message);
@@ -236,6 +238,7 @@ void Leader::RunTimers() {
   barrier_.RunTimers();
   shares_.RunTimers();
   if (media_links_) media_links_->RunTimers();
+  if (late_delivery_) late_delivery_->RunTimers();
   if (shared_links_) shared_links_->RunTimers();
   if (delivery_) delivery_->RunTimers();
   queries_.RunTimers();

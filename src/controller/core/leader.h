@@ -2,6 +2,7 @@
 
 #include "controller/core/calls/call_handler.h"
 #include "controller/core/links/delivery_monitor.h"
+#include "controller/core/links/late_delivery_monitor.h"
 #include "controller/core/links/media_link_monitor.h"
 #include "controller/core/log/snapshot_writer.h"
 #include "controller/core/nodes/node_barrier.h"
@@ -61,6 +62,7 @@ class Leader {
   std::optional<SharedLinkMonitor> shared_links_;
   std::optional<DeliveryMonitor> delivery_;
   std::optional<MediaLinkMonitor> media_links_;
+  std::optional<LateDeliveryMonitor> late_delivery_;
   ViewerMonitor viewers_{context_, log_};
   ChangePipeline changes_{context_, log_, sessions_, viewers_};
   ProgressQueries queries_{context_, sessions_};

@@ -64,6 +64,7 @@ class MediaCapacityMonitor final : public CapacityMonitor, private CapacityEffec
         TimestampSocket::Open(loop_.executor(), options_.listen_address, credentials.cluster_secret,
                               {make_reply, std::bind_front(&CapacityCore::HandleReply, &core_)}));
     SpawnTask(loop_.executor(), RunCore());
+    if (options_.delivery_meter != nullptr) SpawnTask(loop_.executor(), ReportLatePaths());
     return {};
   }
 
@@ -123,6 +124,14 @@ class MediaCapacityMonitor final : public CapacityMonitor, private CapacityEffec
         core_.HandleCommand(command, ReadClock());
       const Instant next_time = core_.Flush(ReadClock());
       co_await command_event_.Wait(std::max(next_time - ReadClock(), Duration(1)));
+    }
+  }
+
+  Task<> ReportLatePaths() {
+    while (true) {
+      co_await SleepFor(DeliveryMeter::kSampleInterval);
+      if (auto message = options_.delivery_meter->SampleLatePaths(ReadClock()))
+        options_.send_evidence(std::move(*message));
     }
   }
 

@@ -2,6 +2,7 @@
 
 #include "capacity/link_rates.h"
 #include "capacity/media/batch_cycle.h"
+#include "controller/core/links/share_division.h"
 
 namespace wavelength {
 namespace {
@@ -21,6 +22,7 @@ MediaLinkMonitor::MediaLinkMonitor(LeaderContext& context, NodeSessions& session
       writer_(writer),
       shares_(shares),
       table_(context.state.shared_links()) {
+  UpdatePassiveNodes();
   CreateLinks();
 }
 
@@ -28,14 +30,38 @@ void MediaLinkMonitor::CreateLinks() {
   links_.emplace(writer_.layout());
   table_indexes_.clear();
   for (const NetworkLayout::Link& link : writer_.layout().links) {
-    if (link.is_distinct) AddLink(link.paths, link.rate, table_.FindLink(link.name));
+    const SharedLinkIndex index = *table_.FindLink(link.name);
+    if (link.is_distinct && IsMeasured(table_[index])) {
+      AddLink(link.paths, link.rate, index);
+    } else {
+      PutUnmeasuredCapacity(index, link.rate);
+    }
   }
   configured_count_ = links_->link_count();
-  AddCandidateLinks();
-  RemoveUnmeasuredLimits();
-  offers_.assign(table_indexes_.size(), std::nullopt);
+  for (SharedLinkIndex index = 0; index < table_.size(); ++index) {
+    const pb::SharedLinkRecord& record = table_[index].record;
+    if (record.kind() == pb::SharedLinkRecord::INFERRED && record.relays().empty())
+      AddInferredLink(index);
+  }
+  if (writer_.layout().is_measured_with_media) AddCandidateLinks();
   next_demand_time_ = context_.now;
   PublishCapacities();
+}
+
+bool MediaLinkMonitor::IsMeasured(const SharedLinkEntry& link) const {
+  const auto takes_part = [&](NodeIndex node) { return !passive_nodes_.contains(node); };
+  return writer_.layout().is_measured_with_media && std::ranges::all_of(link.origins, takes_part) &&
+         std::ranges::all_of(link.relays, takes_part);
+}
+
+bool MediaLinkMonitor::UpdatePassiveNodes() {
+  std::set<NodeIndex> nodes;
+  for (NodeIndex node = 0; node < context_.nodes.size(); ++node) {
+    const NodeEntry& entry = context_.nodes[node];
+    if (!entry.record.hello().probes_paths() && entry.reachability != NodeAvailability::kDown)
+      nodes.insert(node);
+  }
+  return std::exchange(passive_nodes_, nodes) != nodes;
 }
 
 void MediaLinkMonitor::AddLink(const PathSet& paths, std::optional<Rate> rate,
@@ -46,6 +72,15 @@ void MediaLinkMonitor::AddLink(const PathSet& paths, std::optional<Rate> rate,
   if (logged_limit > Rate()) estimator.RestoreLimit(AddSlack(logged_limit), context_.now);
 }
 
+void MediaLinkMonitor::AddInferredLink(SharedLinkIndex index) {
+  const pb::SharedLinkRecord& record = table_[index].record;
+  const PathSet paths =
+      writer_.layout().SelectPaths({.origins = {record.origins().begin(), record.origins().end()},
+                                    .regions = {record.regions().begin(), record.regions().end()}});
+  if (paths.size() == 0 || !IsMeasured(table_[index])) return PutUnmeasuredCapacity(index, {});
+  AddLink(paths, std::nullopt, index);
+}
+
 void MediaLinkMonitor::AddCandidateLinks() {
   const NetworkLayout& layout = writer_.layout();
   std::map<std::string, std::vector<size_t>> origins_by_site;
@@ -54,13 +89,29 @@ void MediaLinkMonitor::AddCandidateLinks() {
   for (const auto& [site, origins] : origins_by_site) {
     for (size_t region = 0; region < layout.regions.size(); ++region) {
       const PathSet paths{origins, {region}};
-      if (layout.regions[region].shard != context_.options.shard ||
-          std::ranges::count(layout.links, paths, &NetworkLayout::Link::paths) > 0) {
-        continue;
+      if (layout.regions[region].shard == context_.options.shard &&
+          std::ranges::count(layout.links, paths, &NetworkLayout::Link::paths) == 0 &&
+          !table_.FindLink(MakeInferredRecord(paths).name())) {
+        AddLink(paths, std::nullopt, std::nullopt);
       }
-      AddLink(paths, std::nullopt, table_.FindLink(MakeInferredRecord(paths).name()));
     }
   }
+}
+
+void MediaLinkMonitor::AdoptLink(const pb::ShareNotice& notice) {
+  if (notice.limit_bps() == 0 || Duration(notice.age_us()) > kMaxShareNoticeAge ||
+      table_.FindLink(notice.shared_link())) {
+    return;
+  }
+  pb::SharedLinkRecord record;
+  record.set_name(notice.shared_link());
+  record.set_kind(pb::SharedLinkRecord::INFERRED);
+  *record.mutable_origins() = notice.origins();
+  *record.mutable_regions() = notice.regions();
+  if (!writer_.IsDivided(record)) return;
+  MergeTransfers(context_.options.shard, notice, record);
+  writer_.UpdateShare(record);
+  AddInferredLink(writer_.PutRecord(record));
 }
 
 pb::SharedLinkRecord MediaLinkMonitor::MakeInferredRecord(const PathSet& paths) const {
@@ -72,36 +123,33 @@ pb::SharedLinkRecord MediaLinkMonitor::MakeInferredRecord(const PathSet& paths) 
   return record;
 }
 
-void MediaLinkMonitor::RemoveUnmeasuredLimits() {
-  for (SharedLinkIndex index = 0; index < table_.size(); ++index) {
-    if (std::ranges::count(table_indexes_, std::optional(index)) == 0) RemoveCapacity(index);
-  }
-  for (NodeIndex node = 0; node < context_.nodes.size(); ++node) {
-    if (context_.nodes[node].record.egress_delivery_limit_bps() != 0)
-      sessions_.SetDeliveryLimit({node, ResourceKind::kEgress}, Rate());
-    if (context_.nodes[node].record.ingress_delivery_limit_bps() != 0)
-      sessions_.SetDeliveryLimit({node, ResourceKind::kIngress}, Rate());
-  }
-}
-
-void MediaLinkMonitor::RemoveCapacity(SharedLinkIndex index) {
-  if (!table_[index].record.has_capacity()) return;
+void MediaLinkMonitor::PutUnmeasuredCapacity(SharedLinkIndex index, std::optional<Rate> rate) {
   pb::SharedLinkRecord record = table_[index].record;
   record.clear_capacity();
   record.clear_probed_limit_bps();
   record.clear_delivery_limit_bps();
   record.clear_is_suspected();
+  if (rate) {
+    *record.mutable_capacity() = MakeLinkCapacity(*rate, *rate, *rate);
+    record.set_probed_limit_bps(record.capacity().limit_bps());
+  }
   writer_.PutRecord(record);
 }
 
 void MediaLinkMonitor::HandleMessage(NodeIndex node, const pb::NodeMessage& message) {
   if (message.has_hello()) writer_.InvalidateLayout();
-  if (writer_.UpdateLayout()) CreateLinks();
+  const bool has_other_nodes = message.has_hello() && UpdatePassiveNodes();
+  if (writer_.UpdateLayout() || has_other_nodes) CreateLinks();
+  for (const pb::ShareNotice& notice : message.shared_link_notices()) AdoptLink(notice);
   const auto& ledger_times = message.path_report().ledger_time_us_by_shard();
   const auto ledger_time = ledger_times.find(context_.options.shard);
   if (ledger_time == ledger_times.end()) return;
   // A report can have waited for this process, so its arrival does not date it.
   const Instant end_time = context_.ledger_origin + LedgerTime(ledger_time->second);
+  const Duration offset =
+      LedgerTime(ledger_time->second) - kSlotTime * (message.path_report().first_slot() + 1);
+  // The origins' estimates of the ledger times differ by less.
+  if (abs(offset - cycle_offset_) > kSlotTime / 2) cycle_offset_ = offset;
   if (const auto origin = writer_.layout().FindOrigin(context_.nodes[node].name()))
     links_->HandleReport(*origin, message.path_report(), end_time, context_.now);
 }
@@ -109,8 +157,9 @@ void MediaLinkMonitor::HandleMessage(NodeIndex node, const pb::NodeMessage& mess
 void MediaLinkMonitor::RunTimers() {
   links_->Advance(context_.now);
   if (context_.now >= next_demand_time_) UpdateDemands();
-  const int64_t cycle = context_.ledger_time() / kBatchCycle;
+  const int64_t cycle = (context_.ledger_time() - cycle_offset_) / kBatchCycle;
   if (std::exchange(cycle_, cycle) != cycle) {
+    if (UpdatePassiveNodes()) CreateLinks();
     for (size_t index = 0; index < links_->link_count(); ++index) {
       if (IsActive(index)) links_->GetEstimator(index).StartCycle(context_.now);
     }
@@ -177,7 +226,7 @@ void MediaLinkMonitor::SpreadBatches() {
     spreads[region] = links_->ComputeBatchSpread(region);
   for (NodeIndex node = 0; node < context_.nodes.size(); ++node) {
     if (const auto region = layout.FindRegion(context_.nodes[node].record.hello().region()))
-      sessions_.SetBatchSpread(node, spreads[*region]);
+      sessions_.SetBatchTiming(node, cycle_offset_, spreads[*region]);
   }
 }
 
@@ -185,18 +234,21 @@ void MediaLinkMonitor::PublishCapacities() {
   for (size_t index = 0; index < links_->link_count(); ++index) {
     std::optional<SharedLinkIndex>& table_index = table_indexes_[index];
     if (!IsActive(index)) {
-      if (table_index) RemoveCapacity(*table_index);
+      if (table_index && table_[*table_index].record.has_capacity())
+        PutUnmeasuredCapacity(*table_index, std::nullopt);
       continue;
     }
     if (!table_index) table_index = writer_.PutRecord(MakeInferredRecord(links_->GetPaths(index)));
     const CapacityEstimator& estimator = links_->GetEstimator(index);
     pb::LinkCapacity capacity = estimator.GetCapacity();
+    const bool is_suspected =
+        estimator.is_measuring_drop() && Duration(capacity.queue_delay_us()) > kSlotTime;
     capacity.clear_queue_delay_us();  // It would change the record in every slot.
     const int64_t probed_limit_bps = links_->HasLimit(index) ? capacity.limit_bps() : 0;
     if (probed_limit_bps == 0) capacity.set_limit_bps(capacity.limit_bps() * kUnknownLimitFactor);
     if (!links_->IsDeclared(index)) capacity.clear_nominal_bps();
     const pb::SharedLinkRecord& current = table_[*table_index].record;
-    if (current.probed_limit_bps() == probed_limit_bps && current.delivery_limit_bps() == 0 &&
+    if (current.probed_limit_bps() == probed_limit_bps && current.is_suspected() == is_suspected &&
         current.capacity().SerializeAsString() == capacity.SerializeAsString()) {
       continue;
     }
@@ -204,7 +256,7 @@ void MediaLinkMonitor::PublishCapacities() {
     *record.mutable_capacity() = capacity;
     record.set_probed_limit_bps(probed_limit_bps);
     record.clear_delivery_limit_bps();
-    record.clear_is_suspected();
+    record.set_is_suspected(is_suspected);
     writer_.PutRecord(record);
   }
 }

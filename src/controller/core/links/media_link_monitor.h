@@ -1,6 +1,7 @@
 #pragma once
 
 #include <optional>
+#include <set>
 #include <vector>
 
 #include "capacity/media/shared_link_set.h"
@@ -27,9 +28,14 @@ class MediaLinkMonitor {
   void AddCandidateLinks();
   void AddLink(const PathSet& paths, std::optional<Rate> rate,
                std::optional<SharedLinkIndex> table_index);
-  // Removes the limits that only probes and late delivery would raise again.
-  void RemoveUnmeasuredLimits();
-  void RemoveCapacity(SharedLinkIndex index);
+  void AddInferredLink(SharedLinkIndex index);
+  // Observes a link that only another shard's configuration has.
+  void AdoptLink(const pb::ShareNotice& notice);
+  bool IsMeasured(const SharedLinkEntry& link) const;
+  // Returns whether passive_nodes_ has changed.
+  bool UpdatePassiveNodes();
+  // The link has its configured `rate`, or else constrains nothing.
+  void PutUnmeasuredCapacity(SharedLinkIndex index, std::optional<Rate> rate);
   pb::SharedLinkRecord MakeInferredRecord(const PathSet& paths) const;
   // Whether the link has a demand and is offered it. A candidate is only observed.
   bool IsActive(size_t index) const { return index < configured_count_ || links_->HasLimit(index); }
@@ -50,6 +56,8 @@ class MediaLinkMonitor {
   Instant offer_end_time_;                        // When the origins end those offers.
   Instant next_demand_time_;
   int64_t cycle_ = -1;
+  Duration cycle_offset_{};  // See pb::NodeCommand::cycle_offset_us.
+  std::set<NodeIndex> passive_nodes_;  // They run without measure_capacity.
 };
 
 }  // namespace wavelength

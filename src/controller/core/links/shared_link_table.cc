@@ -78,7 +78,7 @@ SharedLinkIndex SharedLinkTable::PutRecord(const pb::SharedLinkRecord& record, L
   const bool has_same_members = HaveSameMembers(link->record, record);
   if (record.has_capacity() &&
       (!link->record.has_capacity()
-           ? record.delivery_limit_bps() != 0
+           ? record.kind() == pb::SharedLinkRecord::INFERRED
            : record.capacity().limit_bps() < link->record.capacity().limit_bps())) {
     link->drop_time = now;
   }

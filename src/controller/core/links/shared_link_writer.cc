@@ -64,13 +64,11 @@ void SharedLinkWriter::ApplyLayout() {
     if (record.kind() != pb::SharedLinkRecord::INFERRED ||
         !(layout_.is_measured || layout_.is_measured_with_media) ||
         record.name().find(kInferredNameSeparator) == std::string::npos) {
-      record.Clear();
-      record.set_name(table[index].name());
-      record.set_kind(pb::SharedLinkRecord::REMOVED);
+      RemoveLink(record.name());
     } else if (record.relays().empty()) {
       UpdateShare(record);
+      PutRecord(record);
     }
-    PutRecord(record);
   }
 }
 
@@ -117,6 +115,13 @@ SharedLinkIndex SharedLinkWriter::PutRecord(const pb::SharedLinkRecord& record) 
   // The next link may take the index of a removed one.
   if (table[index].is_removed()) LogRecords();
   return index;
+}
+
+SharedLinkIndex SharedLinkWriter::RemoveLink(const std::string& name) {
+  pb::SharedLinkRecord record;
+  record.set_name(name);
+  record.set_kind(pb::SharedLinkRecord::REMOVED);
+  return PutRecord(record);
 }
 
 void SharedLinkWriter::AwaitDurability(LogWriter::Callback on_durable) {

@@ -29,6 +29,7 @@ class SharedLinkWriter {
 
   // Does nothing if `record` is the current one.
   SharedLinkIndex PutRecord(const pb::SharedLinkRecord& record);
+  SharedLinkIndex RemoveLink(const std::string& name);
   // Calls back when the records that have been put are durable.
   void AwaitDurability(LogWriter::Callback on_durable);
   // Logs the newest record of each link that has changed since the last call.

@@ -412,6 +412,7 @@ void NodeSessions::SendNextCommand(NodeIndex node) {
   command.set_ledger_time_us(ledger_time.count());
   command.set_is_receiver_unreachable(!IsUp(node));
   command.set_egress_demand_bps(session.egress_demand_bps);
+  command.set_cycle_offset_us(session.cycle_offset.count());
   command.set_batch_spread_us(session.batch_spread.count());
   command.set_max_lead_bps(session.unreserved_rates.lead.count());
   command.set_max_origin_padding_bps(session.unreserved_rates.padding.count());

@@ -35,8 +35,11 @@ class NodeSessions {
 
   // The command that the next Flush sends. It is dropped if the node has no session.
   pb::NodeCommand& GetNextCommand(NodeIndex node);
-  // See pb::NodeCommand::batch_spread_us.
-  void SetBatchSpread(NodeIndex node, Duration spread) { sessions_[node].batch_spread = spread; }
+  // See pb::NodeCommand::cycle_offset_us and batch_spread_us.
+  void SetBatchTiming(NodeIndex node, Duration cycle_offset, Duration spread) {
+    sessions_[node].cycle_offset = cycle_offset;
+    sessions_[node].batch_spread = spread;
+  }
   void SendCommit(NodeIndex node, StreamId id, uint64_t generation);
   void SendRelease(NodeIndex node, StreamId id, uint64_t generation);
   // Calls back when the node, which must be up, acknowledges the next command or fails to.
@@ -98,6 +101,7 @@ class NodeSessions {
     Instant report_time;
     int64_t egress_demand_bps = 0;
     int64_t ingress_demand_bps = 0;
+    Duration cycle_offset{};
     Duration batch_spread{};
     UnreservedRates unreserved_rates;
     Instant demand_expiry = Instant::min();

@@ -23,6 +23,7 @@ CapacityCommand::CapacityCommand(const pb::NodeCommand& command, Instant arrival
       ledger_origin(arrival_time - Duration(command.ledger_time_us())),
       egress_demand(command.egress_demand_bps()),
       ingress_demand(command.ingress_demand_bps()),
+      cycle_offset(Duration(command.cycle_offset_us()) % kBatchCycle),
       batch_spread(std::clamp(Duration(command.batch_spread_us()), 0us, kBatchCycle)) {
   if (command.has_path_offer()) path_offer = command.path_offer();
 }
@@ -63,7 +64,7 @@ void CapacityCore::HandleCommand(const CapacityCommand& command, Instant now) {
   // This shard, at the latest, is running.
   const auto lowest = std::ranges::find_if(
       shards_, [&](const auto& entry) { return entry.second.command_time > now - kShardTimeout; });
-  cycle_origin_ = ledger_origins_.at(lowest->first);
+  cycle_origin_ = ledger_origins_.at(lowest->first) + command.cycle_offset;
   if (batch_clock_ != nullptr) batch_clock_->SetTiming({cycle_origin_, command.batch_spread});
 }
 

@@ -28,6 +28,7 @@ struct CapacityCommand {
   Instant ledger_origin;  // When the ledger time was 0, had the command taken no time.
   Rate egress_demand;
   Rate ingress_demand;
+  Duration cycle_offset{};
   Duration batch_spread{};
   std::optional<pb::PathOffer> path_offer;
 };

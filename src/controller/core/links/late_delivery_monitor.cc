@@ -1,0 +1,216 @@
+#include "controller/core/links/late_delivery_monitor.h"
+
+#include "capacity/link_rates.h"
+#include "capacity/media/batch_cycle.h"
+#include "node/core/delivery_meter.h"
+
+namespace wavelength {
+namespace {
+
+constexpr Duration kCheckInterval = DeliveryMeter::kSampleInterval / 2;
+constexpr Duration kReportLifetime = DeliveryMeter::kSampleInterval * 5 / 2;
+// A link's drop has been measured by then, and a node without CPU time has lost its proofs.
+constexpr Duration kMinLateDuration = 800ms;
+// One connection can be slow for several retransmission timeouts, although its path is not.
+constexpr Duration kMinConnectionLateDuration = 2500ms;
+// P3 clears a drop within 2 s, and its backlog then drains.
+constexpr Duration kDropBacklogTime = 3s;
+// Of a link's limit. It exceeds what a path delivers of a limit that has risen one step too far.
+constexpr double kMinFullFraction = 0.85;
+// A proof falls short of a healthy link's demand by at most the unevenness of its window.
+constexpr double kMinProvenFraction = 0.9;
+// Times byte_scale. A step that admits no further stream tests nothing.
+constexpr Rate kMinLimitStep = 2_Mbps;
+// Each link adds a resource to the ledger of its streams.
+constexpr size_t kMaxLinkCount = 64;
+
+const pb::LinkCapacity& SelectLink(const pb::NodeCapacity& capacity, ResourceKind kind) {
+  return kind == ResourceKind::kEgress ? capacity.egress() : capacity.ingress();
+}
+
+}  // namespace
+
+LateDeliveryMonitor::LateDeliveryMonitor(LeaderContext& context, NodeSessions& sessions,
+                                         SharedLinkWriter& writer)
+    : context_(context),
+      sessions_(sessions),
+      writer_(writer),
+      table_(context.state.shared_links()) {
+  for (SharedLinkIndex index = 0; index < table_.size(); ++index) {
+    const pb::SharedLinkRecord& record = table_[index].record;
+    if (!record.relays().empty())
+      limits_[index].LowerTo(Rate(record.delivery_limit_bps()), context.now);
+  }
+}
+
+void LateDeliveryMonitor::HandleMessage(NodeIndex relay, const pb::NodeMessage& message) {
+  for (const pb::LatePath& report : message.late_paths()) {
+    const std::optional<NodeIndex> origin = context_.nodes.FindNode(report.origin());
+    if (!origin) continue;
+    LatePath& path = late_paths_[{*origin, relay}];
+    path = {std::max(path.start_time, context_.now - Duration(report.duration_us())),
+            context_.now + kReportLifetime, Rate(report.delivered_bps())};
+  }
+}
+
+void LateDeliveryMonitor::RunTimers() {
+  if (context_.now < next_check_time_) return;
+  next_check_time_ = context_.now + kCheckInterval;
+  std::erase_if(late_paths_, [&](const auto& entry) { return entry.second.expiry < context_.now; });
+  // A change of the layout can remove a link, and another can take its index.
+  std::erase_if(limits_, [&](auto& entry) { return table_[entry.first].record.relays().empty(); });
+  if (!late_paths_.empty()) ExplainLatePaths();
+  for (const auto& [node, paths] : GroupUnexplainedPaths()) LimitPaths(node, paths);
+  RaiseLimits();
+}
+
+bool LateDeliveryMonitor::LacksProof(ResourceId link) const {
+  const pb::NodeRecord& record = context_.nodes[link.node].record;
+  const pb::LinkCapacity& capacity = SelectLink(record.capacity(), link.kind);
+  const int64_t demand_bps =
+      MultiplyDivideCeil(context_.planner.GetDemand(link, context_.ledger_time()).count(),
+                         kWholeSharePpm, std::max(record.share_ppm(), 1U));
+  return Rate(capacity.measured_bps()) <
+         Rate(std::min(demand_bps, capacity.limit_bps())).ScaleBy(kMinProvenFraction);
+}
+
+bool LateDeliveryMonitor::IsNodeCongested(NodeIndex node) const {
+  const NodeEntry& entry = context_.nodes[node];
+  if (entry.large_drop_time > context_.ledger_time() - kDropBacklogTime) return true;
+  const pb::NodeCapacity capacity = sessions_.GetReportedCapacity(node);
+  // A relay's requests and acknowledgements wait in the queue of its egress.
+  for (const pb::LinkCapacity* link : {&capacity.egress(), &capacity.ingress()}) {
+    if (Duration(link->queue_delay_us()) > kBatchCycle / 2 ||
+        IsDeepDrop(Rate(link->limit_bps()), Rate(link->nominal_bps()))) {
+      return true;
+    }
+  }
+  const ResourceKind kind = entry.is_relay() ? ResourceKind::kIngress : ResourceKind::kEgress;
+  const pb::LinkCapacity& link = SelectLink(capacity, kind);
+  return Rate(link.used_bps()) > Rate(link.limit_bps()).ScaleBy(kMinFullFraction) ||
+         (entry.is_relay() && LacksProof({node, kind}));
+}
+
+bool LateDeliveryMonitor::IsSharedLinkCongested(SharedLinkIndex index) const {
+  const SharedLinkEntry& link = table_[index];
+  if (!link.record.has_capacity()) return false;
+  if (link.record.is_suspected() || link.drop_time > context_.ledger_time() - kDropBacklogTime)
+    return true;
+  Rate late_rate;
+  for (const auto& [nodes, path] : late_paths_) {
+    if (link.CarriesPath(nodes.first, nodes.second)) late_rate += path.delivered;
+  }
+  return std::max(link.used, late_rate) >
+         Rate(link.record.capacity().limit_bps()).ScaleBy(kMinFullFraction);
+}
+
+void LateDeliveryMonitor::ExplainLatePaths() {
+  std::vector<SharedLinkIndex> congested_links;
+  for (SharedLinkIndex index = 0; index < table_.size(); ++index) {
+    if (IsSharedLinkCongested(index)) congested_links.push_back(index);
+  }
+  std::map<NodeIndex, bool> congestion_by_node;
+  std::map<NodeIndex, bool> slowness_by_origin;
+  for (auto& [nodes, path] : late_paths_) {
+    const auto [origin, relay] = nodes;
+    bool is_explained = false;
+    for (const NodeIndex node : {origin, relay}) {
+      if (!congestion_by_node.contains(node)) congestion_by_node[node] = IsNodeCongested(node);
+      is_explained |= congestion_by_node[node];
+    }
+    if (!slowness_by_origin.contains(origin))
+      slowness_by_origin[origin] = LacksProof({origin, ResourceKind::kEgress});
+    for (const SharedLinkIndex index : congested_links) {
+      if (!table_[index].CarriesPath(origin, relay)) continue;
+      const auto limit = limits_.find(index);
+      if (limit != limits_.end()) limit->second.PostponeIncrease(context_.now);
+      // An origin's proof needs no shared link, so a full one must not hide a slow origin.
+      is_explained |= limit != limits_.end() || !slowness_by_origin[origin];
+    }
+    if (is_explained) path.start_time = context_.now;
+  }
+}
+
+auto LateDeliveryMonitor::GroupUnexplainedPaths() const
+    -> std::map<NodeIndex, std::vector<NodePair>> {
+  std::map<NodeIndex, int> path_counts;
+  for (const auto& [nodes, path] : late_paths_) {
+    ++path_counts[nodes.first];
+    ++path_counts[nodes.second];
+  }
+  std::map<NodeIndex, std::vector<NodePair>> groups;
+  for (const auto& [nodes, path] : late_paths_) {
+    const auto [origin, relay] = nodes;
+    // A path that delivers nothing has an outage, which is a matter of failover.
+    if (path.start_time < context_.now && path.delivered > Rate())
+      groups[path_counts[relay] > path_counts[origin] ? relay : origin].push_back(nodes);
+  }
+  return groups;
+}
+
+void LateDeliveryMonitor::LimitPaths(NodeIndex node, const std::vector<NodePair>& paths) {
+  const bool is_relay = context_.nodes[node].is_relay();
+  Rate rate;
+  Duration duration{};
+  std::vector<NodeIndex> peers;
+  for (const NodePair& nodes : paths) {
+    rate += late_paths_.at(nodes).delivered;
+    duration = std::max(duration, context_.now - late_paths_.at(nodes).start_time);
+    peers.push_back(is_relay ? nodes.first : nodes.second);
+  }
+  if (duration < kMinLateDuration) return;
+  context_.planner.CloseLink({node, is_relay ? ResourceKind::kIngress : ResourceKind::kEgress},
+                             context_.ledger_time(), ClosureReason::kLateDelivery);
+  std::vector<NodeIndex> all_peers;
+  for (NodeIndex peer = 0; peer < context_.nodes.size(); ++peer) {
+    if (context_.nodes[peer].is_relay() != is_relay &&
+        context_.nodes[peer].reachability != NodeAvailability::kDown) {
+      all_peers.push_back(peer);
+    }
+  }
+  // The node's other paths would get the load that these shed, and share their bottleneck.
+  const bool is_whole_node = peers.size() > 1 && 2 * peers.size() > all_peers.size();
+  if ((!is_whole_node && duration < kMinConnectionLateDuration) || limits_.size() >= kMaxLinkCount)
+    return;
+  if (is_whole_node && peers.size() < all_peers.size()) {
+    rate = rate * std::ssize(all_peers) / std::ssize(peers);
+    peers = all_peers;
+  }
+
+  pb::SharedLinkRecord record;
+  record.set_kind(pb::SharedLinkRecord::INFERRED);
+  record.set_share_ppm(kWholeSharePpm);
+  peers.push_back(node);
+  for (const NodeIndex member : peers) {
+    const NodeEntry& entry = context_.nodes[member];
+    *(entry.is_relay() ? record.add_relays() : record.add_origins()) = entry.name();
+  }
+  record.set_name(FormatInferredLinkName(record));
+  rate = rate.ScaleBy(kUsableGoodputFraction);
+  limits_[PutLimit(record, rate)].LowerTo(rate, context_.now);
+}
+
+void LateDeliveryMonitor::RaiseLimits() {
+  for (auto& [index, limit] : limits_) {
+    Rate egress;
+    Rate ingress;
+    for (const NodeIndex node : table_[index].origins)
+      egress += Rate(context_.nodes[node].record.capacity().egress().limit_bps());
+    for (const NodeIndex node : table_[index].relays)
+      ingress += Rate(context_.nodes[node].record.capacity().ingress().limit_bps());
+    const Rate former_rate = limit.rate();
+    limit.Advance(kMinLimitStep.ScaleBy(writer_.layout().byte_scale), std::min(egress, ingress),
+                  context_.now);
+    if (limit.rate() != former_rate) PutLimit(table_[index].record, limit.rate());
+  }
+}
+
+SharedLinkIndex LateDeliveryMonitor::PutLimit(pb::SharedLinkRecord record, Rate limit) {
+  if (limit == Rate()) return writer_.RemoveLink(record.name());
+  record.set_delivery_limit_bps(limit.count());
+  record.mutable_capacity()->set_measured_bps(limit.count());
+  record.mutable_capacity()->set_limit_bps(limit.count());
+  return writer_.PutRecord(record);
+}
+
+}  // namespace wavelength

@@ -1,0 +1,54 @@
+#pragma once
+
+#include <map>
+#include <vector>
+
+#include "capacity/paths/delivery_limit.h"
+#include "controller/core/links/shared_link_writer.h"
+#include "controller/core/nodes/node_sessions.h"
+
+namespace wavelength {
+
+// Sheds load from paths that fall behind although no link on them is full, as from an origin
+// without CPU time. Those paths become an inferred link, whose limit is what they deliver. The
+// limits of all other links stay as they were measured.
+class LateDeliveryMonitor {
+ public:
+  LateDeliveryMonitor(LeaderContext& context, NodeSessions& sessions, SharedLinkWriter& writer);
+
+  void HandleMessage(NodeIndex relay, const pb::NodeMessage& message);
+  void RunTimers();
+
+ private:
+  using NodePair = std::pair<NodeIndex, NodeIndex>;  // An origin and a relay.
+
+  struct LatePath {
+    Instant start_time;  // Since then, it has been late and no link has explained that.
+    Instant expiry;
+    Rate delivered;
+  };
+
+  // Whether the link has proven less than its demand, which its node's own padding would supply.
+  bool LacksProof(ResourceId link) const;
+  // Whether the node's own links, or a relay's lack of CPU time, can delay its paths.
+  bool IsNodeCongested(NodeIndex node) const;
+  bool IsSharedLinkCongested(SharedLinkIndex index) const;
+  // Restarts the late paths that a congested link explains.
+  void ExplainLatePaths();
+  // Each path belongs to the one of its ends that has more late paths.
+  std::map<NodeIndex, std::vector<NodePair>> GroupUnexplainedPaths() const;
+  void LimitPaths(NodeIndex node, const std::vector<NodePair>& paths);
+  void RaiseLimits();
+  // A `limit` of 0 removes the link.
+  SharedLinkIndex PutLimit(pb::SharedLinkRecord record, Rate limit);
+
+  LeaderContext& context_;
+  NodeSessions& sessions_;
+  SharedLinkWriter& writer_;
+  const SharedLinkTable& table_;
+  std::map<NodePair, LatePath> late_paths_;
+  std::map<SharedLinkIndex, DeliveryLimit> limits_;
+  Instant next_check_time_;
+};
+
+}  // namespace wavelength
