@@ -19,8 +19,6 @@ def create_parser(name: str, description: str | None) -> argparse.ArgumentParser
     parser.add_argument("--executable", type=Path, default=REPOSITORY / "build/bin/wavelength")
     parser.add_argument("--output", type=Path, default=REPOSITORY / "build" / name)
     parser.add_argument("--network", metavar="PROFILE", help="as in `wavelength bench`")
-    parser.add_argument("--measure-with-media", action="store_true",
-                        help="sets measure_with_media in every scenario")
     return parser
 
 
@@ -55,8 +53,6 @@ def run_scenario(options: argparse.Namespace, scenario_text: str, output_directo
     """
     output_directory.mkdir(parents=True, exist_ok=True)
     scenario_file = output_directory / "scenario.toml"
-    if options.measure_with_media:
-        scenario_text = format_keys(measure_with_media=True) + scenario_text
     scenario_file.write_text(scenario_text)
     command = ["simulate"] if is_simulated else ["bench", "--output", str(output_directory)]
     if options.network:

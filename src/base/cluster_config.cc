@@ -163,7 +163,6 @@ void MapCluster(TomlMapper& table, ClusterConfig& config) {
   table.MapOptional("byte_scale", config.byte_scale, {kMinByteScale, kMaxByteScale});
   config.admission.byte_scale = config.byte_scale;
   table.MapOptional("measure_capacity", config.measure_capacity);
-  table.MapOptional("measure_with_media", config.measure_with_media);
   table.MapTable("tls", config.tls, MapTls);
   table.MapTable("http", config.http, MapHttpLimits);
   table.MapTable("audit", config.audit, MapAudit);

@@ -127,13 +127,8 @@ struct ClusterConfig {
   std::filesystem::path viewer_token_key_file;  // If not empty, viewers need a signed token.
 
   double byte_scale = 1;
-  // If false, nodes send no probes and report their configured rates, so a drop goes unnoticed.
+  // If false, nodes measure nothing and report their configured rates, so a drop goes unnoticed.
   bool measure_capacity = true;
-  // If true, batches of media and UDP timestamps measure the links instead of probes, which
-  // shortens startups and saves most padding. It is off because it finds no bottleneck that matches
-  // no known link, and has not run at the full size. Turn it on once the drop and fault matrices
-  // are as good as with probes; see journal/measuring-with-media.md.
-  bool measure_with_media = true;
   std::optional<TlsConfig> tls;
   HttpLimitsConfig http;
   AuditConfig audit;

@@ -25,12 +25,6 @@ pb::LinkCapacity MakeLinkCapacity(Rate measured, Rate limit, Rate nominal) {
   return capacity;
 }
 
-void ApplyDeliveryLimit(Rate limit, pb::LinkCapacity& capacity) {
-  if (limit == Rate()) return;
-  capacity.set_measured_bps(std::min(capacity.measured_bps(), limit.count()));
-  capacity.set_limit_bps(std::min(capacity.limit_bps(), limit.count()));
-}
-
 pb::NodeCapacity MakeConfiguredCapacity(Rate egress_wire_rate, Rate ingress_wire_rate) {
   const Rate egress = ConvertWireRateToGoodput(egress_wire_rate);
   const Rate ingress = ConvertWireRateToGoodput(ingress_wire_rate);

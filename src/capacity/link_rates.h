@@ -21,9 +21,6 @@ pb::LinkCapacity MakeLinkCapacity(Rate measured, Rate limit, Rate nominal);
 // The inverse of that subtraction.
 inline Rate AddSlack(Rate usable_rate) { return usable_rate.ScaleBy(1 / kUsableGoodputFraction); }
 
-// Lowers both rates of `capacity` to `limit`, unless that is 0.
-void ApplyDeliveryLimit(Rate limit, pb::LinkCapacity& capacity);
-
 // The capacity of a node that does not measure. `ingress_wire_rate` is 0 for an origin.
 pb::NodeCapacity MakeConfiguredCapacity(Rate egress_wire_rate, Rate ingress_wire_rate);
 

@@ -17,7 +17,6 @@ struct SimulateArguments {
   std::optional<uint64_t> seed;
   std::optional<FaultProfile> profile;
   std::optional<NetworkProfile> network;
-  bool measures_with_media = false;
   bool prints_trace = false;
   bool prints_json = false;
   SeedSweep sweep{.thread_count = std::thread::hardware_concurrency()};
@@ -51,7 +50,6 @@ Status ExecuteSimulate(const SimulateArguments& arguments) {
   sweep.make_plan = [&](uint64_t seed) {
     SimulationPlan plan = scenario ? SimulationPlan{*scenario}
                                    : DrawSimulationPlan(seed, arguments.profile, arguments.network);
-    plan.scenario.measure_with_media |= arguments.measures_with_media;
     if (!scenario) return plan;
     plan.scenario.seed = seed;
     plan.scenario.network = arguments.network.value_or(scenario->network);
@@ -99,8 +97,6 @@ CommandAction ConfigureSimulate(CLI::App& command) {
       ->check(CLI::IsMember(profiles))
       ->excludes(scenario);
   AddNetworkOption(command, arguments->network, "the scenario's, or the seed chooses");
-  command.add_flag("--measure-with-media", arguments->measures_with_media,
-                   "Set measure_with_media in every scenario");
   command.add_option("--threads", arguments->sweep.thread_count, "Seeds that run in parallel")
       ->check(CLI::Range(1, 1024));
   CLI::Option* trace = command

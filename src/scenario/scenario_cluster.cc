@@ -30,7 +30,6 @@ ClusterConfig DescribeScenarioCluster(const Scenario& scenario) {
   ClusterConfig cluster{.byte_scale = scale, .admission = scenario.admission};
   cluster.admission.byte_scale = scale;
   cluster.measure_capacity = scenario.measure_capacity;
-  cluster.measure_with_media = scenario.measure_with_media;
   cluster.catalog.replica_count = scenario.catalog.replica_count;
 
   for (int index = 0; index < topology.region_count; ++index) {

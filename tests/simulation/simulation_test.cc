@@ -72,9 +72,8 @@ TEST(SimulationTest, AFullSharedLinkDoesNotHideAnOriginWithoutCpuTime) {
   EXPECT_LT(report.max_overcommit, 3s);
 }
 
-TEST(SimulationTest, MeasuringWithMediaFindsTheDropOfEachKindOfLink) {
+TEST(SimulationTest, FindsTheDropOfEachKindOfLink) {
   constexpr std::string_view kScenario = R"(
-      measure_with_media = true
       duration_s = 12
       byte_scale = 0.25
       catalog = {title_count = 12, duration_s = [300, 600], mean_rate = "2 Mb/s"}

@@ -2,8 +2,8 @@
 
 #include <utility>
 
+#include "capacity/link_rates.h"
 #include "capacity/media/batch_cycle.h"
-#include "capacity/probe_target.h"
 
 namespace wavelength {
 namespace {
@@ -16,11 +16,18 @@ constexpr Duration kTestInterval = 2 * kBatchCycle - kSlotTime;
 constexpr double kNextTestRatio = 1.5;
 // Twice the usual error of a limit, so that a test does not pass by that error.
 constexpr double kMinPassRatio = 1.04;
+// A limit rises only after tests have exceeded it for a hold-down time. That of a flapping link is
+// longer, which avoids changes of rendition, unless it would prolong the suspensions of a deep
+// drop.
+constexpr Duration kHoldDown = 4s;
+constexpr Duration kFlappingHoldDown = 12s;
+constexpr Duration kFlappingWindow = 20s;
 
 }  // namespace
 
 void LimitRecovery::HandleDrop(Rate limit, Instant now) {
-  hold_down_ = ChooseHoldDown(limit, max_rate_, increase_time_, now);
+  const bool is_flapping = increase_time_ && now - *increase_time_ < kFlappingWindow;
+  hold_down_ = is_flapping && !IsDeepDrop(limit, max_rate_) ? kFlappingHoldDown : kHoldDown;
   first_pass_time_.reset();
   // The backlog of the drop drains first.
   next_test_time_ = now + 3 * kTestInterval;

@@ -6,7 +6,7 @@
 
 namespace wavelength {
 
-// The limit that late delivery has put on one link. No probe confirms it, so it rises in steps for
+// The limit that late delivery has put on one link. No proof confirms it, so it rises in steps for
 // as long as delivery stays on time, and for longer after each failed attempt.
 class DeliveryLimit {
  public:

@@ -42,10 +42,7 @@ void AddRelay(const pb::NodeHello& hello, uint32_t shard, ClusterConfig& config)
 
 NetworkLayout BuildLayout(const ClusterConfig& config,
                           std::span<const NetworkLayout::Region> other_regions) {
-  NetworkLayout layout{
-      .is_measured = config.measure_capacity && !config.measure_with_media,
-      .is_measured_with_media = config.measure_capacity && config.measure_with_media,
-      .byte_scale = config.byte_scale};
+  NetworkLayout layout{.is_measured = config.measure_capacity, .byte_scale = config.byte_scale};
   for (const OriginConfig& origin : config.origins) {
     layout.origins.push_back({origin.name, ConvertWireRateToGoodput(origin.egress), origin.site});
   }

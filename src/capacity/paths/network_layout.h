@@ -37,7 +37,7 @@ struct NetworkLayout {
     PathSet paths;  // Indexes of `origins` and `regions`.
     std::optional<Rate> rate;
     // False for an implicit link whose paths are those of an earlier link, or whose bottleneck the
-    // probes of the only origin or the only relay find.
+    // only origin or the only relay finds on its own link.
     bool is_distinct = true;
 
     bool operator==(const Link&) const = default;
@@ -62,8 +62,7 @@ struct NetworkLayout {
 
   bool operator==(const NetworkLayout&) const = default;
 
-  bool is_measured = false;  // By probes.
-  bool is_measured_with_media = false;
+  bool is_measured = false;
   double byte_scale = 1;
   std::vector<Origin> origins;
   std::vector<Region> regions;  // Without those that have no relay.

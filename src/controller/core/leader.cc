@@ -71,15 +71,7 @@ Leader::Leader(const ControllerOptions& options, ControllerEffects& effects,
                .now = now,
                .ledger_origin = now - ledger_time,
                .max_ledger_time_lag = max_ledger_time_lag},
-      log_(context_, position.sequence) {
-  if (options.layout.is_measured_with_media) {
-    media_links_.emplace(context_, sessions_, link_writer_, shares_);
-    late_delivery_.emplace(context_, sessions_, link_writer_);
-    return;
-  }
-  shared_links_.emplace(context_, sessions_, link_writer_, shares_);
-  delivery_.emplace(context_, sessions_, link_writer_, *shared_links_);
-}
+      log_(context_, position.sequence) {}
 
 // Runs before each event, so that a leader that was paused fails its old calls before the result
 // of an old append can confirm them.
@@ -186,10 +178,8 @@ void Leader::HandleNodeMessage(ConnectionId connection, const pb::NodeMessage& m
     ReplanStreamsOfRelay(*node);
   }
   shares_.HandleMessage(*node, message);
-  if (late_delivery_) late_delivery_->HandleMessage(*node, message);
-  if (media_links_) return media_links_->HandleMessage(*node, message);
-  shared_links_->HandleMessage(*node, message);
-  delivery_->HandleMessage(*node, message);
+  shared_links_.HandleMessage(*node, message);
+  late_delivery_.HandleMessage(*node, message);
 }
 
 // They have played through an outage that the ledger time omits, so they are ahead of their
@@ -225,7 +215,6 @@ void Leader::Flush(Connectivity connectivity, Instant now, Duration unix_time) {
   if (log_.CanSealBatch()) {
     // In this order, a change is checked against exactly the capacity records that precede it.
     sessions_.LogCapacities();
-    if (shared_links_ && changes_.HasChangesToLog()) shared_links_->UpdateUnprovenRates();
     link_writer_.LogRecords();
     changes_.LogChanges();
   }
@@ -237,10 +226,8 @@ void Leader::RunTimers() {
   sessions_.RunTimers();
   barrier_.RunTimers();
   shares_.RunTimers();
-  if (media_links_) media_links_->RunTimers();
-  if (late_delivery_) late_delivery_->RunTimers();
-  if (shared_links_) shared_links_->RunTimers();
-  if (delivery_) delivery_->RunTimers();
+  shared_links_.RunTimers();
+  late_delivery_.RunTimers();
   queries_.RunTimers();
   quarantine_.RunTimers();
   unloaded_streams_.RunTimers();

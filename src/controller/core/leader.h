@@ -1,9 +1,8 @@
 #pragma once
 
 #include "controller/core/calls/call_handler.h"
-#include "controller/core/links/delivery_monitor.h"
 #include "controller/core/links/late_delivery_monitor.h"
-#include "controller/core/links/media_link_monitor.h"
+#include "controller/core/links/shared_link_monitor.h"
 #include "controller/core/log/snapshot_writer.h"
 #include "controller/core/nodes/node_barrier.h"
 #include "controller/core/nodes/report_handler.h"
@@ -58,11 +57,8 @@ class Leader {
   NodeBarrier barrier_{context_, sessions_, calls_};
   SharedLinkWriter link_writer_{context_, log_};
   ShareExchange shares_{context_, sessions_, link_writer_};
-  // Either the first two or the third exist.
-  std::optional<SharedLinkMonitor> shared_links_;
-  std::optional<DeliveryMonitor> delivery_;
-  std::optional<MediaLinkMonitor> media_links_;
-  std::optional<LateDeliveryMonitor> late_delivery_;
+  SharedLinkMonitor shared_links_{context_, sessions_, link_writer_, shares_};
+  LateDeliveryMonitor late_delivery_{context_, sessions_, link_writer_};
   ViewerMonitor viewers_{context_, log_};
   ChangePipeline changes_{context_, log_, sessions_, viewers_};
   ProgressQueries queries_{context_, sessions_};

@@ -54,18 +54,17 @@ NodeStatus GetNodeStatus(ShardState& state, NodeIndex index, NodeAvailability re
                     .is_quarantined = is_up && node.is_quarantined && !node.is_draining(),
                     .is_removed = node.settings.IsRemoved(reachability)};
   const auto add_link = [&](ResourceKind kind, const LinkBudget& budget,
-                            const pb::LinkCapacity& logged, int64_t used, int64_t delivery_limit) {
+                            const pb::LinkCapacity& logged, int64_t used) {
     ResourceStatus& link = status.resources.emplace_back(
         GetLinkStatus(state.planner(), {index, kind}, budget, logged, now));
     link.used = ComputeShare(used, node.record.share_ppm());
-    link.is_late = delivery_limit != 0;
   };
   add_link(ResourceKind::kEgress, description.egress, node.record.capacity().egress(),
-           reported.egress().used_bps(), node.record.egress_delivery_limit_bps());
+           reported.egress().used_bps());
   if (node.is_relay()) {
     status.parked_connection_count = CountParkedConnections(state, index, reachability);
     add_link(ResourceKind::kIngress, description.ingress, node.record.capacity().ingress(),
-             reported.ingress().used_bps(), node.record.ingress_delivery_limit_bps());
+             reported.ingress().used_bps());
     const ResourceId buffer{index, ResourceKind::kBuffer};
     status.resources.push_back({.name = state.planner().FormatResource(buffer),
                                 .kind = buffer.kind,

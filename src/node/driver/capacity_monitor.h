@@ -33,7 +33,7 @@ struct CapacityMonitorOptions {
   BatchClock* batch_clock = nullptr;  // Null for an origin. It must outlive the monitor.
 };
 
-// Measures a node's links on a thread of its own, and serves the probes of other nodes.
+// Measures a node's links on a thread of its own, and serves the padding of other nodes.
 // Thread-safe.
 class CapacityMonitor {
  public:
@@ -42,18 +42,15 @@ class CapacityMonitor {
   using Listener = std::function<void(const pb::NodeCapacity&)>;
 
   static Result<std::unique_ptr<CapacityMonitor>> Start(const ClusterConfig& config,
-                                                        CapacityMonitorOptions options,
+                                                        const CapacityMonitorOptions& options,
                                                         Listener listener);
   virtual ~CapacityMonitor() = default;
 
-  virtual void HandleCommand(const pb::NodeCommand& /*command*/) {}
-  // The rates that probes should confirm. Cheap.
-  virtual void SetDemand(Rate egress, Rate ingress) = 0;
+  virtual void HandleCommand(const pb::NodeCommand& command) = 0;
   // The union of the shards' peer lists.
   virtual void SetPeers(const pb::PeerList& peers) = 0;
   // See pb::NodeCommand::max_origin_padding_bps.
   virtual void SetMaxOriginPadding(Rate rate) = 0;
-  virtual void StartPathProbe(uint32_t shard, const pb::PathProbeOrder& order) = 0;
 
   // Every media connection must have a TrafficMeter::Flow: kEgress for a relay's viewers and an
   // origin's relays, kIngress for a relay's origins.

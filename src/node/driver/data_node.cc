@@ -155,17 +155,13 @@ void DataNode::UpdateShardState(const pb::NodeCommand& command) {
   const std::lock_guard lock(mutex_);
   ShardState& state = shards_[command.shard()];
   state.egress_demand = Rate(command.egress_demand_bps());
-  state.ingress_demand = Rate(command.ingress_demand_bps());
   ShardState total;
   for (const auto& [index, shard] : shards_) {
     // Each shard extrapolates its demand from its share to the whole link.
     total.egress_demand = std::max(total.egress_demand, shard.egress_demand);
-    total.ingress_demand = std::max(total.ingress_demand, shard.ingress_demand);
   }
   egress_demand_ = total.egress_demand;
-  monitor_->SetDemand(total.egress_demand, total.ingress_demand);
   monitor_->SetMaxOriginPadding(Rate(command.max_origin_padding_bps()));
-  if (command.has_path_probe()) monitor_->StartPathProbe(command.shard(), command.path_probe());
 
   for (const auto& [origin, token] : command.read_tokens_by_origin())
     read_tokens_by_origin_[origin] = token;

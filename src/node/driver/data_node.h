@@ -69,7 +69,6 @@ class DataNode {
   // From the newest commands of one shard.
   struct ShardState {
     Rate egress_demand;
-    Rate ingress_demand;
     pb::PeerList peer_list;
     google::protobuf::Map<std::string, std::string> probe_tokens_by_peer;
   };

@@ -86,10 +86,6 @@ class MediaCapacityMonitor final : public CapacityMonitor, private CapacityEffec
   void SetMaxOriginPadding(Rate rate) override { max_origin_padding_ = rate; }
   TrafficMeter& GetMeter(LinkDirection direction) override { return GetMeters(direction).media; }
 
-  // HandleCommand replaces both.
-  void SetDemand(Rate /*egress*/, Rate /*ingress*/) override {}
-  void StartPathProbe(uint32_t /*shard*/, const pb::PathProbeOrder& /*order*/) override {}
-
  private:
   LinkMeters& GetMeters(LinkDirection direction) {
     return direction == LinkDirection::kEgress ? egress_ : ingress_;

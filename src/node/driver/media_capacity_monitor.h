@@ -4,7 +4,7 @@
 
 namespace wavelength {
 
-// Starts a monitor that drives a CapacityCore; see ClusterConfig::measure_with_media.
+// Starts a monitor that drives a CapacityCore.
 Result<std::unique_ptr<CapacityMonitor>> StartMediaCapacityMonitor(
     const CapacityMonitorOptions& options, double byte_scale, CapacityMonitor::Listener listener);
 

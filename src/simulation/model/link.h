@@ -3,15 +3,11 @@
 #include <algorithm>
 #include <deque>
 
-#include "capacity/link_sample.h"
+#include "node/core/capacity/capacity_effects.h"
 
 namespace wavelength {
 
-enum class TrafficKind {
-  kMedia,
-  kOwnPadding,   // Of the link's LinkEstimator.
-  kPathPadding,  // Of a PathProbe.
-};
+enum class TrafficKind { kMedia, kPadding };
 
 // A shaped link with a first-in, first-out queue.
 class SimulatedLink {
@@ -19,18 +15,11 @@ class SimulatedLink {
   // Returns when the last of `size` bytes has been transmitted.
   Duration TransmitBytes(Bytes size, Duration now, TrafficKind kind = TrafficKind::kMedia);
 
-  Duration GetBacklogDelay(Duration now) const {
-    return queue_.empty() ? 0s : std::max(queue_.back().end_time - now, Duration());
-  }
-
-  // What a node can observe of the link at the true time `now`. The caller sets `time`.
-  LinkSample TakeSample(Duration now);
-
-  // As of the last sample.
-  Bytes own_padding_delivered() const { return own_padding_delivered_; }
+  Duration GetBacklogDelay(Duration now) const { return std::max(idle_time_ - now, Duration()); }
+  DeliveredTotals ReadTotals(Duration now);
 
   Rate goodput = 1000_Gbps;
-  // The sender's CPU time limits `goodput`, so its sockets do not show the link as the bottleneck.
+  // The sender's CPU time limits `goodput`, so its backlog delays no timestamp.
   bool is_sender_limited = false;
 
  private:
@@ -43,9 +32,9 @@ class SimulatedLink {
   void DeliverUntil(Duration now);
 
   std::deque<Transfer> queue_;
+  Duration idle_time_ = -1h;  // When the last transfer ends.
   Duration delivery_time_{};
-  LinkSample sample_;
-  Bytes own_padding_delivered_;
+  DeliveredTotals totals_;
 };
 
 }  // namespace wavelength

@@ -54,7 +54,6 @@ Lines Describe(pb::NodeCommand command) {
   AppendEach("commit", command.commits(), lines);
   AppendEach("release", command.releases(), lines);
   AppendEach("prepare", command.prepares(), lines);
-  if (command.has_path_probe()) AppendEach("path probe", std::array{command.path_probe()}, lines);
   return lines;
 }
 
@@ -63,7 +62,6 @@ Lines Describe(const pb::NodeMessage& message) {
   if (message.has_hello()) lines.emplace_back("hello");
   AppendEach("report", message.reports(), lines);
   AppendEach("late path", message.late_paths(), lines);
-  if (message.has_path_probe()) AppendEach("path report", std::array{message.path_probe()}, lines);
   return lines;
 }
 

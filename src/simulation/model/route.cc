@@ -30,7 +30,7 @@ Duration Route::TransmitBytes(Bytes size, Duration now) const {
 }
 
 void Route::TransmitPadding(Bytes size, Duration now, PathMeter& meter) const {
-  TransmitOnLinks(*this, size, now, TrafficKind::kPathPadding, &meter);
+  TransmitOnLinks(*this, size, now, TrafficKind::kPadding, &meter);
 }
 
 Duration Route::GetBacklogDelay(Duration now) const {

@@ -8,19 +8,12 @@ namespace {
 
 constexpr Duration kReconnectDelay = 200ms;
 
-std::vector<LinkEstimator> CreateEstimators(const std::vector<Rate>& wire_rates,
-                                            double byte_scale) {
-  std::vector<LinkEstimator> estimators;
-  estimators.reserve(wire_rates.size());
-  for (const Rate rate : wire_rates) estimators.emplace_back(rate, byte_scale);
-  return estimators;
-}
-
-pb::NodeCapacity DescribeCapacity(const std::vector<LinkEstimator>& estimators, uint64_t version) {
-  pb::NodeCapacity capacity;
-  capacity.set_version(version);
-  *capacity.mutable_egress() = estimators.front().GetCapacity();
-  if (estimators.size() > 1) *capacity.mutable_ingress() = estimators.back().GetCapacity();
+// That of a CapacityCore before its first slot.
+pb::NodeCapacity MakeUnmeasuredCapacity(const pb::NodeHello& hello) {
+  pb::NodeCapacity capacity = MakeConfiguredCapacity(Rate(hello.configured_egress_bps()),
+                                                     Rate(hello.configured_ingress_bps()));
+  capacity.mutable_egress()->clear_measured_bps();
+  if (capacity.has_ingress()) capacity.mutable_ingress()->clear_measured_bps();
   return capacity;
 }
 
@@ -33,26 +26,18 @@ pb::NodeHello CompleteHello(const ClusterConfig& cluster, pb::NodeHello hello) {
 }  // namespace
 
 DataNodeProcess::DataNodeProcess(SimulatedWorld& world, SimulatedHost& host, pb::NodeHello hello,
-                                 std::optional<uint32_t> shard, const std::vector<Rate>& wire_rates)
+                                 std::optional<uint32_t> shard)
     : SimulatedProcess(world, host),
       hello_(CompleteHello(world.cluster, std::move(hello))),
-      estimators_(CreateEstimators(wire_rates, world.cluster.byte_scale)),
-      capacity_(DescribeCapacity(estimators_, 1)),
-      session_(hello_, capacity_,
-               [this](SocketId socket, const pb::NodeMessage& message) { Send(socket, message); }),
-      path_probe_(world, host, [this](const pb::PathProbeReport& report) {
-        pb::NodeMessage message;
-        *message.mutable_path_probe() = report;
-        session_.BroadcastMessage(std::move(message));
-      }) {
+      session_(hello_, MakeUnmeasuredCapacity(hello_),
+               [this](SocketId socket, const pb::NodeMessage& message) { Send(socket, message); }) {
   for (const ControllerConfig& controller : world.cluster.controllers) {
     if (controller.shard == shard.value_or(controller.shard)) ConnectToController(controller);
   }
 }
 
 void DataNodeProcess::StartMeasurement(NodePacing pacing) {
-  if (world().cluster.measure_with_media)
-    capacity_driver_.emplace(world(), host(), hello_, pacing, session_);
+  capacity_driver_.emplace(world(), host(), hello_, pacing, session_);
 }
 
 void DataNodeProcess::HandleMessage(SocketId socket, const SimulatedMessage& message) {
@@ -66,11 +51,7 @@ void DataNodeProcess::HandleMessage(SocketId socket, const SimulatedMessage& mes
   const auto* command = std::get_if<pb::NodeCommand>(&message);
   if (command != nullptr && session_.AcceptCommand(socket, *command, now())) {
     HandleLeaderCommand(controllers_.at(socket)->name, command->is_receiver_unreachable());
-    if (capacity_driver_) capacity_driver_->HandleCommand(*command);
-    UpdateDemand(*command);
-    if (command->has_peer_list()) path_probe_.SetPeers(command->shard(), command->peer_list());
-    if (command->has_path_probe())
-      path_probe_.StartProbe(command->shard(), command->path_probe(), now());
+    capacity_driver_->HandleCommand(*command);
     session_.AcknowledgeBatch(socket, *command, ExecuteCommand(*command), now());
   }
 }
@@ -93,24 +74,7 @@ void DataNodeProcess::ConnectToController(const ControllerConfig& controller) {
 }
 
 Instant DataNodeProcess::Flush() {
-  Instant next_time = FlushData();
-  if (capacity_driver_)
-    return std::min({next_time, capacity_driver_->Flush(), SendPeriodicEvidence()});
-  for (LinkEstimator& estimator : estimators_) {
-    if (now() >= estimator.GetNextSampleTime()) {
-      SimulatedLink& link = &estimator == &estimators_.front() ? host().egress : host().ingress;
-      LinkSample sample = link.TakeSample(world().clock.now());
-      sample.time = now();
-      sample.is_counted_on_arrival = &link == &host().ingress;
-      link.TransmitBytes(estimator.HandleSample(sample).size, world().clock.now(),
-                         TrafficKind::kOwnPadding);
-      SetPacingRates(estimators_.front().GetPacingRate(), estimators_.back().GetPacingRate());
-      ReportCapacity();
-    }
-    next_time = std::min(next_time, estimator.GetNextSampleTime());
-  }
-  return std::min({next_time, path_probe_.Flush(estimators_.front().GetPacingRate(), now()),
-                   SendPeriodicEvidence()});
+  return std::min({FlushData(), capacity_driver_->Flush(), SendPeriodicEvidence()});
 }
 
 Instant DataNodeProcess::SendPeriodicEvidence() {
@@ -147,27 +111,6 @@ void DataNodeProcess::HandleForwardingMessage(SocketId socket, const pb::NodeMes
   } else if (session_.ForwardCapacity(message.forwarded_capacity(), now())) {
     Send(socket, pb::NodeMessage());
   }
-}
-
-void DataNodeProcess::UpdateDemand(const pb::NodeCommand& command) {
-  demands_by_shard_[command.shard()] = {Rate(command.egress_demand_bps()),
-                                        Rate(command.ingress_demand_bps())};
-  for (size_t index = 0; index < estimators_.size(); ++index) {
-    Rate sum;
-    for (const auto& [shard, demands] : demands_by_shard_) sum += demands.at(index);
-    estimators_[index].SetDemand(sum);
-  }
-}
-
-void DataNodeProcess::ReportCapacity() {
-  const auto list_rates = [](const pb::NodeCapacity& capacity) {
-    return std::array{capacity.egress().measured_bps(), capacity.egress().limit_bps(),
-                      capacity.ingress().measured_bps(), capacity.ingress().limit_bps()};
-  };
-  const pb::NodeCapacity capacity = DescribeCapacity(estimators_, capacity_.version() + 1);
-  const bool has_changed = list_rates(capacity) != list_rates(capacity_);
-  capacity_ = DescribeCapacity(estimators_, capacity_.version() + (has_changed ? 1 : 0));
-  session_.SetCapacity(capacity_);
 }
 
 }  // namespace wavelength

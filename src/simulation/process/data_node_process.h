@@ -1,35 +1,30 @@
 #pragma once
 
-#include "capacity/link_estimator.h"
 #include "node/core/controller_session.h"
 #include "node/core/delivery_meter.h"
 #include "simulation/process/keepalive_monitor.h"
 #include "simulation/process/simulated_capacity_driver.h"
-#include "simulation/process/simulated_path_probe.h"
 
 namespace wavelength {
 
-// What a simulated relay and origin share: their controller connections and link estimators.
+// What a simulated relay and origin share: their controller connections and their measurement.
 class DataNodeProcess : public SimulatedProcess {
  public:
   void HandleMessage(SocketId socket, const SimulatedMessage& message) override;
   void HandleClose(SocketId socket) override;
   Instant Flush() final;
 
-  // Requires ClusterConfig::measure_with_media.
   SimulatedCapacityDriver& capacity_driver() { return *capacity_driver_; }
 
  protected:
-  // Connects to the controllers of `shard`, or of all shards. `wire_rates` are the configured
-  // rates of the egress link and, for a relay, of the ingress link.
+  // Connects to the controllers of `shard`, or of all shards.
   DataNodeProcess(SimulatedWorld& world, SimulatedHost& host, pb::NodeHello hello,
-                  std::optional<uint32_t> shard, const std::vector<Rate>& wire_rates);
+                  std::optional<uint32_t> shard);
 
   virtual std::vector<pb::StreamReport> ExecuteCommand(const pb::NodeCommand& command) = 0;
   virtual void HandleDataMessage(SocketId socket, const SimulatedMessage& message) = 0;
   virtual void HandleDataClose(SocketId socket) = 0;
   virtual Instant FlushData() = 0;
-  virtual void SetPacingRates(Rate egress, Rate ingress) = 0;
 
   virtual DeliveryMeter* GetDeliveryMeter() { return nullptr; }
   virtual void HandleIsolation() {}
@@ -42,22 +37,16 @@ class DataNodeProcess : public SimulatedProcess {
 
  private:
   void ConnectToController(const ControllerConfig& controller);
-  void UpdateDemand(const pb::NodeCommand& command);
-  void ReportCapacity();
   // Returns when to continue.
   Instant SendPeriodicEvidence();
   void ForwardCapacity(const pb::ForwardedCapacity& capacity);
   void HandleForwardingMessage(SocketId socket, const pb::NodeMessage& message);
 
   const pb::NodeHello hello_;
-  std::vector<LinkEstimator> estimators_;  // In the order of wire_rates.
-  std::map<uint32_t, std::array<Rate, 2>> demands_by_shard_;
-  pb::NodeCapacity capacity_;
   std::map<SocketId, const ControllerConfig*> controllers_;
   KeepaliveMonitor controller_sockets_{world().network, host()};
   ControllerSession session_;
-  SimulatedPathProbe path_probe_;                           // Only an origin gets orders.
-  std::optional<SimulatedCapacityDriver> capacity_driver_;  // Replaces both kinds of probe.
+  std::optional<SimulatedCapacityDriver> capacity_driver_;
   Instant next_evidence_time_;
   std::map<std::string, SocketId> forwarding_sockets_;  // By peer.
 };

@@ -25,7 +25,7 @@ pb::NodeHello MakeHello(const OriginConfig& config) {
 }  // namespace
 
 OriginProcess::OriginProcess(SimulatedWorld& world, SimulatedHost& host, const OriginConfig& config)
-    : DataNodeProcess(world, host, MakeHello(config), std::nullopt, {config.egress}),
+    : DataNodeProcess(world, host, MakeHello(config), std::nullopt),
       pacer_(host.egress.goodput),
       core_(pacer_, *this) {
   StartMeasurement({&pacer_});

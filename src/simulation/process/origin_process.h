@@ -15,7 +15,6 @@ class OriginProcess final : public DataNodeProcess, private OriginEffects {
   void HandleDataMessage(SocketId socket, const SimulatedMessage& message) override;
   void HandleDataClose(SocketId socket) override { core_.HandleDisconnect(socket); }
   Instant FlushData() override;
-  void SetPacingRates(Rate egress, Rate /*ingress*/) override { pacer_.SetRate(egress); }
   void SendReply(RelayConnectionId connection, const RangeRead& read) override;
 
   bool HasRange(const RangeRead& read) const;

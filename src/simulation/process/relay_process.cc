@@ -28,8 +28,8 @@ bool IsEndOfTitle(const TitleRegistry& titles, const MediaDataMessage& data) {
 }  // namespace
 
 RelayProcess::RelayProcess(SimulatedWorld& world, SimulatedHost& host, const RelayConfig& config)
-    : DataNodeProcess(world, host, MakeHello(config), world.cluster.GetShardOfRegion(config.region),
-                      {config.egress, config.ingress}),
+    : DataNodeProcess(world, host, MakeHello(config),
+                      world.cluster.GetShardOfRegion(config.region)),
       resources_(config.buffer_size, host.ingress.goodput, host.egress.goodput,
                  world.cluster.byte_scale),
       core_({.seed = world.random.DrawBits()}, resources_, *this),
@@ -119,11 +119,6 @@ void RelayProcess::RecordViewerClose(ViewerConnectionId viewer) {
   if (!entry) return;
   auto& connection = world().last_media_connections[entry.mapped()];
   if (connection.socket == viewer) connection.close_time = world().clock.now();
-}
-
-void RelayProcess::SetPacingRates(Rate egress, Rate ingress) {
-  resources_.egress_pacer().SetRate(egress);
-  resources_.ingress_pacer().SetRate(ingress);
 }
 
 void RelayProcess::AcceptViewer(ViewerConnectionId viewer, const MediaResponse& response) {

@@ -23,7 +23,6 @@ class RelayProcess final : public DataNodeProcess, private RelayEffects {
   void HandleDataMessage(SocketId socket, const SimulatedMessage& message) override;
   void HandleDataClose(SocketId socket) override;
   Instant FlushData() override;
-  void SetPacingRates(Rate egress, Rate ingress) override;
   DeliveryMeter* GetDeliveryMeter() override { return &resources_.delivery_meter(); }
   void HandleIsolation() override { resources_.RecordIsolation(now()); }
   void HandleLeaderCommand(const std::string& controller_name, bool is_unreachable) override {

@@ -46,8 +46,7 @@ const Route& SimulatedCapacityDriver::GetRoute(SimulatedHost& peer) {
 
 LinkReading SimulatedCapacityDriver::ReadLink(LinkDirection direction) {
   const Duration time = world_.clock.now();
-  const LinkSample sample = GetLink(direction).TakeSample(time);
-  LinkReading reading{host_.ReadLocalClock(), {sample.media_delivered, sample.padding_delivered}};
+  LinkReading reading{host_.ReadLocalClock(), GetLink(direction).ReadTotals(time)};
   for (const auto& [name, region] : regions_) {
     reading.regions[name] = {region.media->ReadDeliveredSize(time),
                              region.padding.ReadDeliveredSize(time)};
@@ -56,7 +55,7 @@ LinkReading SimulatedCapacityDriver::ReadLink(LinkDirection direction) {
 }
 
 void SimulatedCapacityDriver::TransferPadding(LinkDirection direction, Bytes size) {
-  GetLink(direction).TransmitBytes(size, world_.clock.now(), TrafficKind::kOwnPadding);
+  GetLink(direction).TransmitBytes(size, world_.clock.now(), TrafficKind::kPadding);
 }
 
 // Like a ProbePool, this gives no padding to a relay that is far behind the others.

@@ -1,4 +1,3 @@
-#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include "capacity/link_rates.h"
@@ -6,6 +5,8 @@
 
 namespace wavelength {
 namespace {
+
+constexpr const char* kAllPathsOfOrigin = "origin-0->relay-0,relay-1,relay-2";
 
 ControllerOptions MakeOptions() {
   ControllerOptions options;
@@ -73,25 +74,63 @@ TEST_F(SharedLinkTest, ACapOfADeclaredLinkSurvivesATakeover) {
   EXPECT_EQ(shard_.ExecuteCall(MakePlayCall(2), 1).problem.value().resource, "backbone-0");
 }
 
-TEST_F(SharedLinkTest, LatePathsToAllRelaysLimitTheirOriginUntilTheyRecover) {
+TEST_F(SharedLinkTest, LatePathsToAllRelaysAreLimitedUntilTheyRecover) {
   shard_.RunFor(4s);
   ReportLatePaths(3, 1s);
-  EXPECT_NEAR(GetLoggedLimit("origin-0"), 30 * kUsableGoodputFraction, 0.1);
+  EXPECT_NEAR(GetLoggedLimit(kAllPathsOfOrigin), 30 * kUsableGoodputFraction, 0.1);
+  EXPECT_EQ(GetLoggedLimit("origin-0"), 10'000);
   EXPECT_EQ(GetLoggedLimit("origin-1"), 10'000);
   EXPECT_GT(GetLoggedLimit("backbone-0"), 1900);
   shard_.RunFor(70s);
-  EXPECT_EQ(GetLoggedLimit("origin-0"), 10'000);
+  EXPECT_EQ(GetLoggedLimit(kAllPathsOfOrigin), 0);
 }
 
-TEST_F(SharedLinkTest, ALowDeliveryLimitOfAKnownLinkRisesByATwentiethOfItsRate) {
+TEST_F(SharedLinkTest, MostLatePathsOfAnOriginLimitAllOfThem) {
   shard_.RunFor(4s);
-  ReportLatePaths(3, 1s, /*origin_count=*/2);
-  EXPECT_NEAR(GetLoggedLimit("backbone-0"), 60 * kUsableGoodputFraction, 0.1);
-  shard_.RunFor(11s);
-  EXPECT_NEAR(GetLoggedLimit("backbone-0"), 160 * kUsableGoodputFraction, 0.1);
+  ReportLatePaths(2, 1s);
+  EXPECT_NEAR(GetLoggedLimit(kAllPathsOfOrigin), 30 * kUsableGoodputFraction, 0.1);
 }
 
-TEST_F(SharedLinkTest, ADeepDropThatProbesHaveMeasuredExplainsLatePaths) {
+TEST_F(SharedLinkTest, LatePathsFromAllOriginsLimitThePathsToTheirRelay) {
+  shard_.RunFor(4s);
+  ReportLatePaths(1, 1s, /*origin_count=*/2);
+  EXPECT_NEAR(GetLoggedLimit("origin-0,origin-1->relay-0"), 20 * kUsableGoodputFraction, 0.1);
+  EXPECT_GT(GetLoggedLimit("backbone-0"), 1900);
+}
+
+TEST_F(SharedLinkTest, ALimitOfLatePathsSurvivesATakeoverAndThenEnds) {
+  shard_.RunFor(4s);
+  ReportLatePaths(3, 1s);
+  shard_.controllers[0].core.reset();
+  shard_.RunFor(5s);
+  EXPECT_NEAR(GetLoggedLimit(kAllPathsOfOrigin), 30 * kUsableGoodputFraction, 0.1);
+  shard_.RunFor(70s);
+  EXPECT_EQ(GetLoggedLimit(kAllPathsOfOrigin), 0);
+}
+
+TEST_F(SharedLinkTest, ARelayThatCannotProveItsDemandExplainsItsLatePaths) {
+  shard_.RunFor(4s);
+  for (StreamId id = 1; id <= 6; ++id) ASSERT_FALSE(shard_.ExecuteCall(MakePlayCall(id)).problem);
+  for (const char* name : {"relay-0", "relay-1", "relay-2"}) {
+    shard_.GetNode(name).amend_acknowledgement = [](auto&, pb::NodeMessage& message) {
+      message.mutable_capacity()->mutable_ingress()->set_measured_bps(1000);
+    };
+  }
+  shard_.RunFor(300ms);
+  ReportLatePaths(3, 1s);
+  EXPECT_EQ(GetLoggedLimit(kAllPathsOfOrigin), 0);
+}
+
+TEST_F(SharedLinkTest, AQueueOnARelaysEgressExplainsItsLatePaths) {
+  shard_.GetNode("relay-0").amend_acknowledgement = [](auto&, pb::NodeMessage& message) {
+    message.mutable_capacity()->mutable_egress()->set_queue_delay_us(300'000);
+  };
+  shard_.RunFor(4s);
+  ReportLatePaths(1, 3s);
+  EXPECT_EQ(GetLoggedLimit("origin-0->relay-0"), 0);
+}
+
+TEST_F(SharedLinkTest, ADeepDropExplainsLatePaths) {
   ScriptedNode& relay = shard_.GetNode("relay-0");
   relay.link_rate = 100_Mbps;
   relay.amend_acknowledgement = [](const pb::NodeCommand&, pb::NodeMessage& message) {
@@ -106,7 +145,7 @@ TEST_F(SharedLinkTest, ADeliveryLimitNearZeroSoonAdmitsAStream) {
   shard_.RunFor(4s);
   delivered_rate_ = 20_kbps;
   ReportLatePaths(3, 1s);
-  ASSERT_LT(GetLoggedLimit("origin-0"), 0.1);
+  ASSERT_NEAR(GetLoggedLimit(kAllPathsOfOrigin), 0.06, 0.01);
   shard_.RunFor(20s);
   EXPECT_EQ(GetReason(shard_.ExecuteCall(MakePlayCall(1))), std::nullopt);
 }
@@ -163,219 +202,21 @@ TEST_F(SharedLinkTest, AnOriginWithRoomDoesNotExplainItsOnlyLatePath) {
   }
 }
 
-TEST_F(SharedLinkTest, AnOriginWhoseMediaWaitsForItsLinkExplainsItsOnlyLatePath) {
-  shard_.GetNode("origin-0").amend_acknowledgement = [](auto&, pb::NodeMessage& message) {
-    pb::LinkCapacity& egress = *message.mutable_capacity()->mutable_egress();
-    egress.set_used_bps((8_Gbps).count());
-    egress.set_is_media_waiting(true);
-  };
-  shard_.RunFor(4s);
-  ReportLatePaths(1, 3s);
-  EXPECT_EQ(GetLoggedLimit("origin-0->relay-0"), 0);
-}
-
-// `is_media_waiting` is read at each report.
-void ReportBusyEgress(ScriptedNode& origin, const bool& is_media_waiting) {
-  origin.amend_acknowledgement = [&](auto&, pb::NodeMessage& message) {
-    pb::LinkCapacity& egress = *message.mutable_capacity()->mutable_egress();
-    egress.set_used_bps((8_Gbps).count());
-    egress.set_is_media_waiting(is_media_waiting);
-  };
-}
-
-TEST_F(SharedLinkTest, MediaThatWaitsBrieflyDoesNotPostponeAnInferredLink) {
-  bool is_media_waiting = true;
-  ReportBusyEgress(shard_.GetNode("origin-0"), is_media_waiting);
-  shard_.RunFor(4s);
-  ReportLatePaths(1, 2s);
-  is_media_waiting = false;
-  ReportLatePaths(1, 3s, /*origin_count=*/1, /*min_duration=*/2100ms);
-  EXPECT_GT(GetLoggedLimit("origin-0->relay-0"), 0);
-}
-
-// A known exception of docs/promises.md.
-TEST_F(SharedLinkTest, ExpectedFailureAnOriginWhoseMediaHasJustWaitedExplainsItsLatePath) {
-  bool is_media_waiting = true;
-  ReportBusyEgress(shard_.GetNode("origin-0"), is_media_waiting);
-  shard_.RunFor(4s);
-  ReportLatePaths(1, 3s);
-  is_media_waiting = false;
-  // A limit or a closure of the path would refuse the play, which needs both origins.
-  ReportLatePaths(1, 3600ms, /*origin_count=*/1, /*min_duration=*/3100ms);
-  const bool is_refused = GetReason(shard_.ExecuteCall(MakePlayCall(1))).has_value();
-  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(is_refused), "is_refused");
-}
-
-void EnablePathProbes(ScriptedShard& shard, Duration round_trip, const auto& report_probe) {
+TEST(PassiveNodeTest, ADeclaredLinkHasItsConfiguredRateUntilAllItsNodesMeasure) {
+  ControllerOptions options = MakeOptions();
+  options.layout.is_measured = true;
+  ScriptedShard shard(3, 1_Gbps, options);
+  shard.RunFor(1s);
+  EXPECT_EQ(GetReason(shard.ExecuteCall(MakePlayCall(1))), std::nullopt);
   for (size_t node = 0; node < shard.nodes.size(); ++node) {
-    shard.nodes[node].round_trip = round_trip;
-    shard.nodes[node].amend_acknowledgement = report_probe;
     pb::NodeMessage message;
     *message.mutable_hello() = shard.nodes[node].hello;
     message.mutable_hello()->set_probes_paths(true);
-    message.mutable_hello()->set_configured_egress_bps((10_Gbps).count());
     shard.controllers[0].core->HandleNodeMessage(node + 1, message, shard.now);
   }
-}
-
-// Returns a handler with which a node answers each probe with the current value of `delivery`.
-auto MakeProbeReporter(const pb::RegionDelivery& delivery) {
-  return [&delivery](const pb::NodeCommand& command, pb::NodeMessage& message) {
-    if (!command.has_path_probe()) return;
-    message.mutable_path_probe()->set_id(command.path_probe().id());
-    (*message.mutable_path_probe()->add_regions() = delivery).set_region("region-0");
-  };
-}
-
-// Returns the delivery limit of origin-0, 400 ms after its own probes have fallen to 2 Mb/s.
-Rate FailProbesOfOrigin(Duration own_queueing_delay, Duration other_queueing_delay) {
-  ControllerOptions options = MakeOptions();
-  options.layout.is_measured = options.layout.links[0].is_distinct = true;
-  options.admission.max_cache_fraction = 0;
-  ScriptedShard shard(3, 1_Gbps, options);
-  pb::RegionDelivery delivery;
-  delivery.set_proven_bps((500_Mbps).count());
-  delivery.set_carried_bps((500_Mbps).count());
-  delivery.set_min_queueing_delay_us(other_queueing_delay.count());
-  EnablePathProbes(shard, 2ms, MakeProbeReporter(delivery));
-  shard.RunFor(2s);
-  for (StreamId id = 1; id <= 10; ++id) EXPECT_FALSE(shard.ExecuteCall(MakePlayCall(id)).problem);
-
-  pb::RegionDelivery own_delivery = delivery;
-  own_delivery.set_min_queueing_delay_us(own_queueing_delay.count());
-  shard.GetNode("origin-0").amend_acknowledgement = [&](const pb::NodeCommand& command,
-                                                        pb::NodeMessage& message) {
-    MakeProbeReporter(own_delivery)(command, message);
-    message.mutable_capacity()->mutable_egress()->set_measured_bps((2_Mbps).count());
-  };
-  shard.RunFor(400ms);
-  Rate limit;
-  for (const pb::LogRecord& record : shard.controllers[0].records) {
-    limit = std::max(limit, Rate(record.node().egress_delivery_limit_bps()));
-  }
-  return limit;
-}
-
-TEST(PathProbeTest, FailedProbesLimitAnOriginOnlyIfItsMediaHasAQueueOfItsOwn) {
-  EXPECT_EQ(FailProbesOfOrigin(150ms, 0ms), 2_Mbps);
-  EXPECT_EQ(FailProbesOfOrigin(40ms, 0ms), Rate());
-  EXPECT_EQ(FailProbesOfOrigin(150ms, 140ms), Rate());
-}
-
-TEST(PathProbeTest, APlayAwaitsNoProbeWhileFullRelaysKeepProbesFromProvingMore) {
-  for (const bool are_relays_full : {false, true}) {
-    ControllerOptions options = MakeOptions();
-    options.layout.is_measured = options.layout.links[0].is_distinct = true;
-    options.layout.links[0].rate.reset();
-    ScriptedShard shard(3, 1_Gbps, options);
-    pb::RegionDelivery delivery;
-    delivery.set_proven_bps((10_kbps).count());
-    delivery.set_carried_bps((are_relays_full ? 1500_Mbps : 500_Mbps).count());
-    EnablePathProbes(shard, 2ms, MakeProbeReporter(delivery));
-    shard.RunFor(2s);
-    const Instant start_time = shard.now;
-    EXPECT_EQ(shard.ExecuteCall(MakePlayCall(1)).problem.value().resource, "backbone-0");
-    StreamCall play = MakePlayCall(2);
-    play.max_wait = 30s;
-    EXPECT_EQ(shard.ExecuteCall(play).state, pb::STREAM_QUEUED);
-    EXPECT_EQ(shard.now - start_time < 50ms, are_relays_full);
-  }
-}
-
-// Each path has 50 Mb/s, and a queue that drains adds half to what the windows of one probe carry.
-TEST(PathProbeTest, ADrainingQueueDoesNotRaiseTheMeasuredRate) {
-  ControllerOptions options = MakeOptions();
-  options.layout.is_measured = options.layout.links[0].is_distinct = true;
-  ScriptedShard shard(3, 1_Gbps, options);
-  pb::RegionDelivery delivery;
-  delivery.set_carried_bps((50_Mbps).count());
-  delivery.set_proven_bps(delivery.carried_bps());
-  int inflated_report_count = 0;
-  const auto report_probe = [&](const pb::NodeCommand& command, pb::NodeMessage& message) {
-    MakeProbeReporter(delivery)(command, message);
-    if (!command.has_path_probe() || inflated_report_count == 0) return;
-    --inflated_report_count;
-    message.mutable_path_probe()->mutable_regions(0)->set_carried_bps((75_Mbps).count());
-  };
-  EnablePathProbes(shard, 2ms, report_probe);
-  shard.RunFor(2s);
-  inflated_report_count = 2;
-  shard.RunFor(700ms);
-  int64_t measured_bps = 0;
-  for (const pb::LogRecord& record : shard.controllers[0].records) {
-    if (record.has_shared_link()) measured_bps = record.shared_link().capacity().measured_bps();
-  }
-  EXPECT_NEAR(Rate(measured_bps) / 1_Mbps, 97, 1);
-}
-
-TEST(PathProbeTest, AProbeDuringWhichARelayFailsShowsNoDrop) {
-  for (const bool relay_fails : {false, true}) {
-    ControllerOptions options = MakeOptions();
-    options.layout.is_measured = options.layout.links[0].is_distinct = true;
-    ScriptedShard shard(3, 1_Gbps, options);
-    ScriptedController& leader = shard.controllers[0];
-    int short_report_count = 0;
-    const auto report_probe = [&](const pb::NodeCommand& command, pb::NodeMessage& message) {
-      if (!command.has_path_probe()) return;
-      const bool is_short = short_report_count > 0;
-      short_report_count -= is_short ? 1 : 0;
-      if (is_short && relay_fails) leader.core->HandleDisconnect(3, shard.now);
-      message.mutable_path_probe()->set_id(command.path_probe().id());
-      pb::RegionDelivery& delivery = *message.mutable_path_probe()->add_regions();
-      delivery.set_region("region-0");
-      delivery.set_offered_bps((500_Mbps).count());
-      delivery.set_carried_bps((is_short ? 1_Mbps : 500_Mbps).count());
-      delivery.set_proven_bps(delivery.carried_bps());
-      delivery.set_backlog_fraction(is_short ? 1 : 0);
-    };
-    EnablePathProbes(shard, 50ms, report_probe);
-    shard.RunFor(2s);
-    ASSERT_FALSE(shard.ExecuteCall(MakePlayCall(1)).problem);
-    shard.RunFor(1s);
-    leader.records.clear();
-    short_report_count = 2;
-    shard.RunFor(2s);
-    const auto shows_drop = [](const pb::LogRecord& record) {
-      return record.has_shared_link() &&
-             Rate(record.shared_link().capacity().measured_bps()) < 10_Mbps;
-    };
-    EXPECT_EQ(std::ranges::any_of(leader.records, shows_drop), !relay_fails);
-  }
-}
-
-TEST(PathProbeTest, AResumeCannotTakeTheUnprovenRateThatAStopHasJustReleased) {
-  ControllerOptions options = MakeOptions();
-  options.layout.is_measured = options.layout.links[0].is_distinct = true;
-  options.admission.max_cache_fraction = 0;
-  ScriptedShard shard(3, 1_Gbps, options);
-  ScriptedController& leader = shard.controllers[0];
-  Rate proven_rate = 500_Mbps;
-  const auto report_probe = [&](const pb::NodeCommand& command, pb::NodeMessage& message) {
-    if (!command.has_path_probe()) return;
-    message.mutable_path_probe()->set_id(command.path_probe().id());
-    pb::RegionDelivery& delivery = *message.mutable_path_probe()->add_regions();
-    delivery.set_region("region-0");
-    delivery.set_carried_bps((500_Mbps).count());
-    delivery.set_proven_bps(proven_rate.count());
-  };
-  EnablePathProbes(shard, 2ms, report_probe);
-  shard.RunFor(2s);
-  constexpr StreamId kStreamCount = 6;
-  for (StreamId id = 1; id <= kStreamCount; ++id) {
-    ASSERT_FALSE(shard.ExecuteCall(MakePlayCall(id)).problem);
-  }
-  ASSERT_FALSE(shard.ExecuteCall({.kind = StreamCallKind::kPause, .stream_id = 1}).problem);
-  proven_rate = Rate();
-  shard.RunFor(2s);
-
-  for (StreamId id = 2; id <= kStreamCount; ++id) {
-    shard.StartCall({.kind = StreamCallKind::kStop, .stream_id = id});
-  }
-  shard.RunFor(8ms);
-  shard.StartCall({.kind = StreamCallKind::kResume, .stream_id = 1});
-  shard.RunFor(200ms);
-  EXPECT_EQ(leader.CountChanges(pb::CAUSE_STOP), kStreamCount - 1);
-  EXPECT_EQ(leader.CountChanges(pb::CAUSE_RESUME), 0);
+  shard.RunFor(1s);
+  // No origin reports its paths, so the link has proven nothing.
+  EXPECT_EQ(shard.ExecuteCall(MakePlayCall(2)).problem.value().resource, "backbone-0");
 }
 
 }  // namespace

@@ -86,12 +86,6 @@ bool CanAwaitProbe(const OpenCall& play, Instant now) {
   return wait < kMaxProbeWait && wait + play.call.forwarding_delay < kMaxPlayAge;
 }
 
-// Whether `refusal` lacks a measured rate that further probes are not expected to prove.
-bool IsFullyProbed(const Refusal& refusal, const SharedLinkTable& links) {
-  return refusal.reason == RefusalReason::kUnmeasured && refusal.resource &&
-         refusal.resource->is_shared_link() && links[refusal.resource->shared_link].is_fully_probed;
-}
-
 // For how long after `time` the stream's origin can be silent without being down. Its backup takes
 // no added load until then.
 Duration GetOriginDetectionDelay(const LeaderContext& context, const StreamEntry* entry,
@@ -294,19 +288,12 @@ void CallHandler::ExecutePlay(CallId id, const StreamCall& call) {
       std::min(call.max_wait.value_or(config.default_queue_wait), config.max_queue_wait);
   const uint64_t viewer_key =
       call.quota_key ^ (call.viewer.empty() ? 0 : std::hash<std::string>()(call.viewer));
-  const auto admit_stream = [&](bool queues_for_probe) {
-    return context_.planner.AdmitStream(call.stream_id, title, request, max_wait,
-                                        context_.ledger_time(), viewer_key, queues_for_probe,
-                                        context_.nodes.FindNode(call.asked_relay));
-  };
   if (retries_.size() >= kMinBurstSize) burst_end_time_ = context_.now + kBurstDuration;
   const bool can_await_probe =
       context_.now >= burst_end_time_ && CanAwaitProbe(*calls_.Find(id), context_.now);
-  PlanOutcome outcome = admit_stream(!can_await_probe);
-  const auto* refusal = std::get_if<Refusal>(&outcome);
-  if (can_await_probe && refusal && IsFullyProbed(*refusal, context_.state.shared_links())) {
-    outcome = admit_stream(/*queues_for_probe=*/true);
-  }
+  const PlanOutcome outcome = context_.planner.AdmitStream(
+      call.stream_id, title, request, max_wait, context_.ledger_time(), viewer_key,
+      /*queues_for_probe=*/!can_await_probe, context_.nodes.FindNode(call.asked_relay));
   if (std::holds_alternative<StreamChange>(outcome)) {
     context_.state.AddStream(call.stream_id, call.viewer, call.quota_key);
   }
@@ -625,8 +612,7 @@ void CallHandler::HandleRefusal(CallId id, const Refusal& refusal) {
   }
   problem.retry_after = std::max<Duration>(problem.retry_after, 1s);
   if (is_play && refusal.reason == RefusalReason::kUnmeasured &&
-      (!CanAwaitProbe(*open, context_.now) ||
-       IsFullyProbed(refusal, context_.state.shared_links()))) {
+      !CanAwaitProbe(*open, context_.now)) {
     return RefuseCall(id, std::move(problem));
   }
   const bool is_from_unheard_relay =

@@ -1,69 +1,101 @@
 #include "controller/core/links/shared_link_monitor.h"
 
 #include "capacity/link_rates.h"
+#include "capacity/media/batch_cycle.h"
 #include "controller/core/links/share_division.h"
 
 namespace wavelength {
 namespace {
 
 // Computing a demand reads the link's whole ledger.
-constexpr Duration kUpdateInterval = 50ms;
+constexpr Duration kDemandInterval = 50ms;
 // The limit of a link without a known bottleneck, as a multiple of what its nodes can carry. It
 // exceeds 1, so that the nodes' own limits and floors always apply first.
 constexpr int kUnknownLimitFactor = 2;
-// About this much of a new inferred link is divided equally, so that an idle region has a share.
-constexpr double kEqualShareFraction = 0.2;
-
-PathSet SelectPaths(const NetworkLayout& layout, const pb::SharedLinkRecord& record) {
-  if (record.regions().empty()) return {};
-  return layout.SelectPaths({.origins = {record.origins().begin(), record.origins().end()},
-                             .regions = {record.regions().begin(), record.regions().end()}});
-}
 
 }  // namespace
 
 SharedLinkMonitor::SharedLinkMonitor(LeaderContext& context, NodeSessions& sessions,
                                      SharedLinkWriter& writer, const ShareExchange& shares)
     : context_(context),
+      sessions_(sessions),
       writer_(writer),
       shares_(shares),
-      table_(context.state.shared_links()),
-      estimator_(writer.layout()),
-      coordinator_(context, sessions, writer.layout(), estimator_) {
-  AddLinks();
+      table_(context.state.shared_links()) {
+  UpdatePassiveNodes();
+  CreateLinks();
 }
 
-void SharedLinkMonitor::UpdateLayout() {
-  if (!writer_.UpdateLayout()) return;
-  coordinator_.AbandonProbe();
-  estimator_ = BackboneEstimator(writer_.layout());
+void SharedLinkMonitor::CreateLinks() {
+  links_.emplace(writer_.layout());
   table_indexes_.clear();
-  unproven_links_.clear();
-  next_update_time_ = context_.now;
-  AddLinks();
-}
-
-void SharedLinkMonitor::AddLinks() {
-  // The estimator prefers earlier links, and every shard must blame the same one.
   for (const NetworkLayout::Link& link : writer_.layout().links) {
-    if (link.is_distinct) AddLink(*table_.FindLink(link.name));
+    const SharedLinkIndex index = *table_.FindLink(link.name);
+    if (link.is_distinct && IsMeasured(table_[index])) {
+      AddLink(link.paths, link.rate, index);
+    } else {
+      PutUnmeasuredCapacity(index, link.rate);
+    }
   }
+  configured_count_ = links_->link_count();
   for (SharedLinkIndex index = 0; index < table_.size(); ++index) {
-    if (table_[index].record.kind() == pb::SharedLinkRecord::INFERRED) AddLink(index);
+    const pb::SharedLinkRecord& record = table_[index].record;
+    if (record.kind() == pb::SharedLinkRecord::INFERRED && record.relays().empty())
+      AddInferredLink(index);
   }
+  if (writer_.layout().is_measured) AddCandidateLinks();
+  next_demand_time_ = context_.now;
   PublishCapacities();
 }
 
-void SharedLinkMonitor::AddLink(SharedLinkIndex index) {
+bool SharedLinkMonitor::IsMeasured(const SharedLinkEntry& link) const {
+  const auto takes_part = [&](NodeIndex node) { return !passive_nodes_.contains(node); };
+  return writer_.layout().is_measured && std::ranges::all_of(link.origins, takes_part) &&
+         std::ranges::all_of(link.relays, takes_part);
+}
+
+bool SharedLinkMonitor::UpdatePassiveNodes() {
+  std::set<NodeIndex> nodes;
+  for (NodeIndex node = 0; node < context_.nodes.size(); ++node) {
+    const NodeEntry& entry = context_.nodes[node];
+    if (!entry.record.hello().probes_paths() && entry.reachability != NodeAvailability::kDown)
+      nodes.insert(node);
+  }
+  return std::exchange(passive_nodes_, nodes) != nodes;
+}
+
+void SharedLinkMonitor::AddLink(const PathSet& paths, std::optional<Rate> rate,
+                                std::optional<SharedLinkIndex> table_index) {
+  CapacityEstimator& estimator = links_->GetEstimator(links_->AddLink(paths, rate));
+  table_indexes_.push_back(table_index);
+  const Rate logged_limit(table_index ? table_[*table_index].record.probed_limit_bps() : 0);
+  if (logged_limit > Rate()) estimator.RestoreLimit(AddSlack(logged_limit), context_.now);
+}
+
+void SharedLinkMonitor::AddInferredLink(SharedLinkIndex index) {
   const pb::SharedLinkRecord& record = table_[index].record;
-  const PathSet paths = SelectPaths(writer_.layout(), record);
-  if (!writer_.layout().is_measured || paths.size() == 0) return;
-  SharedLinkEstimate estimate{.measured = AddSlack(Rate(record.capacity().measured_bps())),
-                              .nominal = AddSlack(Rate(record.capacity().nominal_bps()))};
-  if (record.probed_limit_bps() != 0) estimate.limit = AddSlack(Rate(record.probed_limit_bps()));
-  estimator_.AddLink(paths, FindConfiguredRate(record.name()))
-      .RestoreEstimate(estimate, context_.now);
-  table_indexes_.push_back(index);
+  const PathSet paths =
+      writer_.layout().SelectPaths({.origins = {record.origins().begin(), record.origins().end()},
+                                    .regions = {record.regions().begin(), record.regions().end()}});
+  if (paths.size() == 0 || !IsMeasured(table_[index])) return PutUnmeasuredCapacity(index, {});
+  AddLink(paths, std::nullopt, index);
+}
+
+void SharedLinkMonitor::AddCandidateLinks() {
+  const NetworkLayout& layout = writer_.layout();
+  std::map<std::string, std::vector<size_t>> origins_by_site;
+  for (size_t origin = 0; origin < layout.origins.size(); ++origin)
+    origins_by_site[layout.origins[origin].site].push_back(origin);
+  for (const auto& [site, origins] : origins_by_site) {
+    for (size_t region = 0; region < layout.regions.size(); ++region) {
+      const PathSet paths{origins, {region}};
+      if (layout.regions[region].shard == context_.options.shard &&
+          std::ranges::count(layout.links, paths, &NetworkLayout::Link::paths) == 0 &&
+          !table_.FindLink(MakeInferredRecord(paths).name())) {
+        AddLink(paths, std::nullopt, std::nullopt);
+      }
+    }
+  }
 }
 
 void SharedLinkMonitor::AdoptLink(const pb::ShareNotice& notice) {
@@ -79,161 +111,153 @@ void SharedLinkMonitor::AdoptLink(const pb::ShareNotice& notice) {
   if (!writer_.IsDivided(record)) return;
   MergeTransfers(context_.options.shard, notice, record);
   writer_.UpdateShare(record);
-  AddLink(writer_.PutRecord(record));
+  AddInferredLink(writer_.PutRecord(record));
 }
 
-// Each shard infers the link from the same reports, and cannot wait for an exchange to shed load.
-// So it records a transfer from shard 0 of each shard's fraction of the demand. If the shards'
-// estimates differ, MergeTransfers keeps the higher one.
-void SharedLinkMonitor::AddInferredLink(size_t estimator_index) {
-  const NetworkLayout& layout = writer_.layout();
-  const PathSet& paths = estimator_.GetPaths(estimator_index);
-  const Rate base_weight =
-      estimator_.SumRegionDemands(paths).ScaleBy(kEqualShareFraction) / paths.size() + 1_kbps;
-  const auto compute_weight = [&](const PathSet& set) {
-    return (estimator_.SumRegionDemands(set) + base_weight * set.size()).count();
-  };
+pb::SharedLinkRecord SharedLinkMonitor::MakeInferredRecord(const PathSet& paths) const {
   pb::SharedLinkRecord record;
   record.set_kind(pb::SharedLinkRecord::INFERRED);
-  SetLinkMembers(layout, paths, record);
+  SetLinkMembers(writer_.layout(), paths, record);
   record.set_name(FormatInferredLinkName(record));
-  const uint32_t own_shard = context_.options.shard;
-  for (const uint32_t shard : layout.ListShards(record.regions())) {
-    if (shard == 0 || (own_shard != 0 && shard != own_shard)) continue;
-    PathSet shard_paths = paths;
-    std::erase_if(shard_paths.destinations,
-                  [&](size_t region) { return layout.regions[region].shard != shard; });
-    const int64_t share_ppm =
-        MultiplyDivideFloor(kWholeSharePpm, compute_weight(shard_paths), compute_weight(paths));
-    if (own_shard == 0) {
-      AddToTotal(*record.mutable_given_ppm(), shard, share_ppm);
-    } else {
-      AddToTotal(*record.mutable_received_ppm(), 0, share_ppm);
-    }
-  }
   writer_.UpdateShare(record);
-  table_indexes_.push_back(writer_.PutRecord(record));
+  return record;
 }
 
-void SharedLinkMonitor::HandleMessage(NodeIndex node, const pb::NodeMessage& message) {
-  if (message.has_hello()) {
-    next_update_time_ = context_.now;
-    writer_.InvalidateLayout();
-  }
-  UpdateLayout();
-  for (const pb::ShareNotice& notice : message.shared_link_notices()) AdoptLink(notice);
-  if (!message.has_path_probe() || !coordinator_.HandleReport(node, message.path_probe())) return;
-  PublishCapacities();
-  coordinator_.RunTimers();
-}
-
-void SharedLinkMonitor::RunTimers() {
-  const bool is_update_due = context_.now >= next_update_time_;
-  if (is_update_due) {
-    next_update_time_ = context_.now + kUpdateInterval;
-    for (size_t index = 0; index < table_indexes_.size(); ++index) {
-      const ResourceId link = ResourceId::ForSharedLink(table_indexes_[index]);
-      const Rate demand = context_.planner.GetDemand(link, context_.ledger_time());
-      table_.SetDemand(table_indexes_[index], demand);
-      estimator_.GetLink(index).SetDemand(demand + shares_.SumOtherDemands(link));
-      estimator_.GetLink(index).SetReservedRate(
-          context_.planner.GetPeakLoad(link, context_.ledger_time()) +
-          shares_.SumOtherPeakLoads(link));
-      estimator_.GetLink(index).ExpireMeasurements(context_.now);
-    }
-  }
-  if (coordinator_.RunTimers() || is_update_due) PublishCapacities();
-}
-
-void SharedLinkMonitor::UpdateUnprovenRates() {
-  for (const SharedLinkIndex index : std::exchange(unproven_links_, {})) {
-    PublishCapacity(index, Rate(table_[index].record.delivery_limit_bps()));
-  }
-}
-
-void SharedLinkMonitor::SetDeliveryLimit(SharedLinkIndex index, Rate limit) {
-  if (limit > Rate() || table_[index].record.relays().empty()) return PublishCapacity(index, limit);
-  pb::SharedLinkRecord removal;
-  removal.set_name(table_[index].name());
-  removal.set_kind(pb::SharedLinkRecord::REMOVED);
-  writer_.PutRecord(removal);
-}
-
-std::optional<Rate> SharedLinkMonitor::FindConfiguredRate(const std::string& name) const {
-  const std::vector<NetworkLayout::Link>& links = writer_.layout().links;
-  const auto link = std::ranges::find(links, name, &NetworkLayout::Link::name);
-  return link == links.end() ? std::nullopt : link->rate;
-}
-
-bool SharedLinkMonitor::IsProbed(const SharedLinkEntry& link) const {
-  const auto takes_part = [&](NodeIndex node) {
-    return context_.nodes[node].record.hello().probes_paths() ||
-           context_.nodes[node].reachability == NodeAvailability::kDown;
-  };
-  return std::ranges::all_of(link.origins, takes_part) &&
-         std::ranges::all_of(link.relays, takes_part);
-}
-
-void SharedLinkMonitor::CoverReservations(ResourceId link, Rate carried,
-                                          pb::LinkCapacity& capacity) {
-  const Rate measured(capacity.measured_bps());
-  const LedgerTime now = context_.ledger_time();
-  const Rate other_load = shares_.SumOtherPeakLoads(link);
-  if (carried <= measured || context_.planner.GetPeakLoad(link, now) + other_load <= measured) {
-    return;
-  }
-  const Rate load = context_.planner.GetLoggedPeakLoad(link, now) + other_load;
-  if (load <= measured) return;
-  capacity.set_measured_bps(std::min(load, carried).count());
-  unproven_links_.insert(link.shared_link);
-}
-
-std::optional<SharedLinkEstimate> SharedLinkMonitor::GetEstimate(SharedLinkIndex index) {
-  const auto entry = std::ranges::find(table_indexes_, index);
-  if (entry != table_indexes_.end() && IsProbed(table_[index])) {
-    const size_t estimator_index = entry - table_indexes_.begin();
-    table_.SetUsedRate(index, estimator_.GetMediaRate(estimator_.GetPaths(estimator_index)));
-    const SharedLinkEstimate& estimate = estimator_.GetLink(estimator_index).estimate();
-    table_.SetFullyProbed(index, estimate.is_fully_probed);
-    // An inferred link constrains nothing once its bottleneck is gone.
-    if (estimate.limit || table_[index].record.kind() != pb::SharedLinkRecord::INFERRED) {
-      return estimate;
-    }
-  }
-  const std::optional<Rate> rate = FindConfiguredRate(table_[index].name());
-  if (!rate) return std::nullopt;
-  return SharedLinkEstimate{*rate, rate, *rate};
-}
-
-void SharedLinkMonitor::PublishCapacity(SharedLinkIndex index, Rate delivery_limit) {
-  const NetworkLayout& layout = writer_.layout();
+void SharedLinkMonitor::PutUnmeasuredCapacity(SharedLinkIndex index, std::optional<Rate> rate) {
   pb::SharedLinkRecord record = table_[index].record;
-  record.set_delivery_limit_bps(delivery_limit.count());
-  record.clear_probed_limit_bps();
   record.clear_capacity();
+  record.clear_probed_limit_bps();
+  record.clear_delivery_limit_bps();
   record.clear_is_suspected();
-  if (const std::optional<SharedLinkEstimate> estimate = GetEstimate(index)) {
-    const Rate limit =
-        estimate->limit ? *estimate->limit
-                        : layout.ComputeMaxRate(SelectPaths(layout, record)) * kUnknownLimitFactor;
-    *record.mutable_capacity() = MakeLinkCapacity(estimate->measured, limit, estimate->nominal);
-    const Rate carried = std::min(estimate->carried, limit).ScaleBy(kUsableGoodputFraction);
-    CoverReservations(ResourceId::ForSharedLink(index), carried, *record.mutable_capacity());
-    record.set_is_suspected(estimate->is_suspected);
-    if (estimate->limit) record.set_probed_limit_bps(record.capacity().limit_bps());
-    ApplyDeliveryLimit(delivery_limit, *record.mutable_capacity());
-  } else if (delivery_limit > Rate()) {
-    record.mutable_capacity()->set_measured_bps(delivery_limit.count());
-    record.mutable_capacity()->set_limit_bps(delivery_limit.count());
+  if (rate) {
+    *record.mutable_capacity() = MakeLinkCapacity(*rate, *rate, *rate);
+    record.set_probed_limit_bps(record.capacity().limit_bps());
   }
   writer_.PutRecord(record);
 }
 
+void SharedLinkMonitor::HandleMessage(NodeIndex node, const pb::NodeMessage& message) {
+  if (message.has_hello()) writer_.InvalidateLayout();
+  const bool has_other_nodes = message.has_hello() && UpdatePassiveNodes();
+  if (writer_.UpdateLayout() || has_other_nodes) CreateLinks();
+  for (const pb::ShareNotice& notice : message.shared_link_notices()) AdoptLink(notice);
+  const auto& ledger_times = message.path_report().ledger_time_us_by_shard();
+  const auto ledger_time = ledger_times.find(context_.options.shard);
+  if (ledger_time == ledger_times.end()) return;
+  // A report can have waited for this process, so its arrival does not date it.
+  const Instant end_time = context_.ledger_origin + LedgerTime(ledger_time->second);
+  const Duration offset =
+      LedgerTime(ledger_time->second) - kSlotTime * (message.path_report().first_slot() + 1);
+  // The origins' estimates of the ledger times differ by less.
+  if (abs(offset - cycle_offset_) > kSlotTime / 2) cycle_offset_ = offset;
+  if (const auto origin = writer_.layout().FindOrigin(context_.nodes[node].name()))
+    links_->HandleReport(*origin, message.path_report(), end_time, context_.now);
+}
+
+void SharedLinkMonitor::RunTimers() {
+  links_->Advance(context_.now);
+  if (context_.now >= next_demand_time_) UpdateDemands();
+  const int64_t cycle = (context_.ledger_time() - cycle_offset_) / kBatchCycle;
+  if (std::exchange(cycle_, cycle) != cycle) {
+    if (UpdatePassiveNodes()) CreateLinks();
+    for (size_t index = 0; index < links_->link_count(); ++index) {
+      if (IsActive(index)) links_->GetEstimator(index).StartCycle(context_.now);
+    }
+    SpreadBatches();
+  }
+  SendOffers();
+  PublishCapacities();
+}
+
+void SharedLinkMonitor::UpdateDemands() {
+  next_demand_time_ = context_.now + kDemandInterval;
+  for (size_t index = 0; index < links_->link_count(); ++index) {
+    if (!IsActive(index) || !table_indexes_[index]) continue;
+    const SharedLinkIndex table_index = *table_indexes_[index];
+    const ResourceId link = ResourceId::ForSharedLink(table_index);
+    const Rate demand = context_.planner.GetDemand(link, context_.ledger_time());
+    table_.SetDemand(table_index, demand);
+    table_.SetUsedRate(table_index, links_->GetMediaRate(links_->GetPaths(index)));
+    links_->GetEstimator(index).SetDemand(demand + shares_.SumOtherDemands(link), context_.now);
+  }
+}
+
+void SharedLinkMonitor::SendOffers() {
+  std::vector<std::optional<LinkOffer>> offers;
+  Duration duration{};
+  bool is_immediate = false;
+  for (size_t index = 0; index < links_->link_count(); ++index) {
+    const auto& offer = offers.emplace_back(links_->GetEstimator(index).GetOffer(context_.now));
+    if (!offer) continue;
+    duration = std::max(duration, std::min(offer->end_time - context_.now, kBatchCycle));
+    is_immediate |= offer->is_immediate;
+  }
+  const bool needs_extension = context_.now + kSlotTime >= offer_end_time_ &&
+                               context_.now + duration > offer_end_time_ + kSlotTime;
+  if (std::exchange(offers_, offers) == offers && !needs_extension) return;
+  offer_end_time_ = context_.now + duration;
+
+  const NetworkLayout& layout = writer_.layout();
+  std::vector<std::optional<NodeIndex>> nodes;
+  std::vector<Rate> limits;
+  for (const NetworkLayout::Origin& origin : layout.origins) {
+    std::optional<NodeIndex>& node = nodes.emplace_back(context_.nodes.FindNode(origin.name));
+    if (node && !sessions_.IsUp(*node)) node.reset();
+    limits.emplace_back(node ? context_.nodes[*node].record.capacity().egress().limit_bps() : 0);
+  }
+  const PathGrid<Rate> rates = links_->DivideOffers(limits, context_.now);
+  for (size_t origin = 0; origin < nodes.size(); ++origin) {
+    if (!nodes[origin]) continue;
+    pb::PathOffer& order = *sessions_.GetNextCommand(*nodes[origin]).mutable_path_offer();
+    order.Clear();
+    order.set_duration_us(duration.count());
+    order.set_is_immediate(is_immediate);
+    for (size_t region = 0; region < layout.regions.size(); ++region) {
+      if (const Rate rate = rates[{origin, region}]; rate > Rate())
+        (*order.mutable_offered_bps_by_region())[layout.regions[region].name] = rate.count();
+    }
+  }
+}
+
+void SharedLinkMonitor::SpreadBatches() {
+  const NetworkLayout& layout = writer_.layout();
+  std::vector<Duration> spreads(layout.regions.size());
+  for (size_t region = 0; region < spreads.size(); ++region)
+    spreads[region] = links_->ComputeBatchSpread(region);
+  for (NodeIndex node = 0; node < context_.nodes.size(); ++node) {
+    if (const auto region = layout.FindRegion(context_.nodes[node].record.hello().region()))
+      sessions_.SetBatchTiming(node, cycle_offset_, spreads[*region]);
+  }
+}
+
 void SharedLinkMonitor::PublishCapacities() {
-  while (table_indexes_.size() < estimator_.link_count()) AddInferredLink(table_indexes_.size());
-  for (SharedLinkIndex index = 0; index < table_.size(); ++index) {
-    if (table_[index].is_removed()) continue;
-    PublishCapacity(index, Rate(table_[index].record.delivery_limit_bps()));
+  for (size_t index = 0; index < links_->link_count(); ++index) {
+    std::optional<SharedLinkIndex>& table_index = table_indexes_[index];
+    if (!IsActive(index)) {
+      if (table_index && table_[*table_index].record.has_capacity())
+        PutUnmeasuredCapacity(*table_index, std::nullopt);
+      continue;
+    }
+    if (!table_index) table_index = writer_.PutRecord(MakeInferredRecord(links_->GetPaths(index)));
+    const CapacityEstimator& estimator = links_->GetEstimator(index);
+    pb::LinkCapacity capacity = estimator.GetCapacity();
+    const bool is_suspected =
+        estimator.is_measuring_drop() && Duration(capacity.queue_delay_us()) > kSlotTime;
+    capacity.clear_queue_delay_us();  // It would change the record in every slot.
+    const int64_t probed_limit_bps = links_->HasLimit(index) ? capacity.limit_bps() : 0;
+    if (probed_limit_bps == 0) capacity.set_limit_bps(capacity.limit_bps() * kUnknownLimitFactor);
+    if (!links_->IsDeclared(index)) capacity.clear_nominal_bps();
+    const pb::SharedLinkRecord& current = table_[*table_index].record;
+    if (current.probed_limit_bps() == probed_limit_bps && current.is_suspected() == is_suspected &&
+        current.capacity().SerializeAsString() == capacity.SerializeAsString()) {
+      continue;
+    }
+    pb::SharedLinkRecord record = current;
+    *record.mutable_capacity() = capacity;
+    record.set_probed_limit_bps(probed_limit_bps);
+    record.clear_delivery_limit_bps();
+    record.set_is_suspected(is_suspected);
+    writer_.PutRecord(record);
   }
 }
 

@@ -4,14 +4,14 @@
 #include <set>
 #include <vector>
 
-#include "controller/core/links/path_probe_coordinator.h"
+#include "capacity/media/shared_link_set.h"
 #include "controller/core/links/shared_link_writer.h"
 #include "controller/core/share_exchange.h"
 
 namespace wavelength {
 
-// Keeps the capacity in each shared link's record up to date: from its configured rate, from the
-// probes of all paths, and from its delivery limit.
+// Keeps the capacity in each shared link's record up to date from the origins' reports of their
+// media, orders their padding, and spreads the relays' batches.
 class SharedLinkMonitor {
  public:
   SharedLinkMonitor(LeaderContext& context, NodeSessions& sessions, SharedLinkWriter& writer,
@@ -19,40 +19,44 @@ class SharedLinkMonitor {
 
   void HandleMessage(NodeIndex node, const pb::NodeMessage& message);
   void RunTimers();
-  // Call it before changes enter the log: a measured rate that follows the load must fall with it.
-  void UpdateUnprovenRates();
-  bool AreProbesInconclusive() const { return estimator_.IsInconclusive(); }
-  std::optional<size_t> queued_origin() const { return estimator_.queued_origin(); }
-  // 0 removes the limit, and an inferred link that has no other.
-  void SetDeliveryLimit(SharedLinkIndex index, Rate limit);
 
  private:
-  void AddLinks();
-  // After a change of the layout, the estimates continue from the log, as after a takeover.
-  void UpdateLayout();
-  // Adds the link of another shard's notice, without a limit, if this shard lacks it.
+  // The estimates continue from the log.
+  void CreateLinks();
+  // The paths from one site to one region become an inferred link once they are a bottleneck.
+  void AddCandidateLinks();
+  void AddLink(const PathSet& paths, std::optional<Rate> rate,
+               std::optional<SharedLinkIndex> table_index);
+  void AddInferredLink(SharedLinkIndex index);
+  // Observes a link that only another shard's configuration has.
   void AdoptLink(const pb::ShareNotice& notice);
-  void AddLink(SharedLinkIndex index);
-  void AddInferredLink(size_t estimator_index);
-  std::optional<Rate> FindConfiguredRate(const std::string& name) const;
-  // False while a node behind the link runs without measure_capacity.
-  bool IsProbed(const SharedLinkEntry& link) const;
-  // Raises the measured rate towards the link's logged load, at most to `carried`. That needs no
-  // proof, because it lets no change raise the peak of the load.
-  void CoverReservations(ResourceId link, Rate carried, pb::LinkCapacity& capacity);
-  std::optional<SharedLinkEstimate> GetEstimate(SharedLinkIndex index);
-  void PublishCapacity(SharedLinkIndex index, Rate delivery_limit);
+  bool IsMeasured(const SharedLinkEntry& link) const;
+  // Returns whether passive_nodes_ has changed.
+  bool UpdatePassiveNodes();
+  // The link has its configured `rate`, or else constrains nothing.
+  void PutUnmeasuredCapacity(SharedLinkIndex index, std::optional<Rate> rate);
+  pb::SharedLinkRecord MakeInferredRecord(const PathSet& paths) const;
+  // Whether the link has a demand and is offered it. A candidate is only observed.
+  bool IsActive(size_t index) const { return index < configured_count_ || links_->HasLimit(index); }
+  void UpdateDemands();
+  void SendOffers();
+  void SpreadBatches();
   void PublishCapacities();
 
   LeaderContext& context_;
+  NodeSessions& sessions_;
   SharedLinkWriter& writer_;
   const ShareExchange& shares_;
   SharedLinkTable& table_;
-  BackboneEstimator estimator_;
-  PathProbeCoordinator coordinator_;
-  std::vector<SharedLinkIndex> table_indexes_;  // Of the estimator's links.
-  std::set<SharedLinkIndex> unproven_links_;  // CoverReservations has raised their measured rates.
-  Instant next_update_time_;
+  std::optional<SharedLinkSet> links_;
+  size_t configured_count_ = 0;  // The first links of links_. The candidates follow.
+  std::vector<std::optional<SharedLinkIndex>> table_indexes_;  // Of the links of links_.
+  std::vector<std::optional<LinkOffer>> offers_;  // Likewise, as the origins last got them.
+  Instant offer_end_time_;                        // When the origins end those offers.
+  Instant next_demand_time_;
+  int64_t cycle_ = -1;
+  Duration cycle_offset_{};            // See pb::NodeCommand::cycle_offset_us.
+  std::set<NodeIndex> passive_nodes_;  // They run without measure_capacity.
 };
 
 }  // namespace wavelength

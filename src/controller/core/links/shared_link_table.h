@@ -19,9 +19,8 @@ struct SharedLinkEntry {
   Rate other_shards_load;               // See ComputeLinkBudget.
   Rate other_shards_peak_load;          // What their streams have reserved.
   bool is_enforced = false;             // The planner has its budget.
-  Rate demand;  // Of this shard. Only a leader that probes the link knows it.
-  Rate used;    // The media goodput of all shards. Only a leader that probes the link knows it.
-  bool is_fully_probed = false;  // See SharedLinkEstimate. Likewise known only to that leader.
+  Rate demand;  // Of this shard. Only a leader that measures the link knows it.
+  Rate used;    // The media goodput of all shards. Only a leader that measures the link knows it.
 
   const std::string& name() const { return record.name(); }
   bool is_removed() const { return record.kind() == pb::SharedLinkRecord::REMOVED; }
@@ -54,7 +53,6 @@ class SharedLinkTable {
   void SetCap(const std::string& name, std::optional<Rate> cap, LedgerTime now);
   void SetOtherShardsLoad(SharedLinkIndex index, Rate load, Rate peak_load, LedgerTime now);
   void SetDemand(SharedLinkIndex index, Rate rate) { links_[index].demand = rate; }
-  void SetFullyProbed(SharedLinkIndex index, bool value) { links_[index].is_fully_probed = value; }
   void SetUsedRate(SharedLinkIndex index, Rate rate) { links_[index].used = rate; }
 
   SharedLinkIndex size() const { return static_cast<SharedLinkIndex>(links_.size()); }

@@ -61,8 +61,7 @@ void SharedLinkWriter::ApplyLayout() {
     pb::SharedLinkRecord record = table[index].record;
     if (std::ranges::count(layout_.links, record.name(), &NetworkLayout::Link::name) > 0) continue;
     // A link from another shard's configuration is adopted again if that still has it.
-    if (record.kind() != pb::SharedLinkRecord::INFERRED ||
-        !(layout_.is_measured || layout_.is_measured_with_media) ||
+    if (record.kind() != pb::SharedLinkRecord::INFERRED || !layout_.is_measured ||
         record.name().find(kInferredNameSeparator) == std::string::npos) {
       RemoveLink(record.name());
     } else if (record.relays().empty()) {

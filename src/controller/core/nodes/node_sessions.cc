@@ -34,12 +34,6 @@ Duration ComputeAcknowledgementTimeout(PathTiming timing) {
                   kNodeDownTimeout);
 }
 
-pb::NodeCapacity ApplyDeliveryLimits(const pb::NodeRecord& record, pb::NodeCapacity capacity) {
-  ApplyDeliveryLimit(Rate(record.egress_delivery_limit_bps()), *capacity.mutable_egress());
-  ApplyDeliveryLimit(Rate(record.ingress_delivery_limit_bps()), *capacity.mutable_ingress());
-  return capacity;
-}
-
 void SetStreamGeneration(StreamId id, uint64_t generation, pb::StreamGeneration& message) {
   message.set_stream_id(id);
   message.set_generation(generation);
@@ -136,14 +130,10 @@ void NodeSessions::UpdateCapacity(NodeIndex node, const pb::NodeCapacity& capaci
   reported.set_used_buffer_bytes(capacity.used_buffer_bytes());
   // Versions restart with the node, so the rates are compared.
   const pb::NodeRecord& current = context_.nodes[node].record;
-  const auto is_logged = [&](const pb::NodeCapacity& rates) {
-    return HaveSameRates(current.capacity().egress(), rates.egress()) &&
-           HaveSameRates(current.capacity().ingress(), rates.ingress());
-  };
-  const bool is_limited =
-      current.egress_delivery_limit_bps() != 0 || current.ingress_delivery_limit_bps() != 0;
-  if (is_limited ? is_logged(ApplyDeliveryLimits(current, capacity)) : is_logged(capacity)) return;
-  PutCapacity(current, capacity);
+  if (!HaveSameRates(current.capacity().egress(), capacity.egress()) ||
+      !HaveSameRates(current.capacity().ingress(), capacity.ingress())) {
+    PutCapacity(current, capacity);
+  }
 }
 
 // It may be older than a report that came directly, so it applies only if it shows a further drop.
@@ -157,20 +147,9 @@ void NodeSessions::HandleForwardedCapacity(const pb::ForwardedCapacity& forwarde
   }
 }
 
-void NodeSessions::SetDeliveryLimit(ResourceId link, Rate limit) {
-  pb::NodeRecord record = context_.nodes[link.node].record;
-  if (link.kind == ResourceKind::kEgress) {
-    record.set_egress_delivery_limit_bps(limit.count());
-  } else {
-    record.set_ingress_delivery_limit_bps(limit.count());
-  }
-  const pb::NodeCapacity& reported = sessions_[link.node].capacity;
-  PutCapacity(record, reported.has_egress() ? reported : record.capacity());
-}
-
 void NodeSessions::PutCapacity(pb::NodeRecord record, const pb::NodeCapacity& reported) {
   const NodeIndex node = record.index();
-  *record.mutable_capacity() = ApplyDeliveryLimits(record, reported);
+  *record.mutable_capacity() = reported;
   if (HasDeepDrop(record) != HasDeepDrop(context_.nodes[node].record)) InvalidatePeerSelection();
   context_.nodes.PutRecord(record, context_.ledger_time());
   nodes_with_unlogged_capacity_.insert(node);

@@ -26,9 +26,6 @@ class NodeSessions {
   // Applies the record at once, and logs it.
   void PutNodeRecord(pb::NodeRecord record, LogWriter::Callback on_durable = nullptr);
 
-  // Lowers the link below what its node reports. A `limit` of 0 ends that.
-  void SetDeliveryLimit(ResourceId link, Rate limit);
-
   // Logs the newest record of each node whose capacity has changed since the last call. However
   // long the store takes, a node thus adds one record to the log's queue.
   void LogCapacities();

@@ -12,14 +12,8 @@ namespace wavelength {
 // sends a mode byte. After kPush it sends only padding. After kPull it sends sizes, and the peer
 // answers each with the size that it grants, possibly with kSourceBusyFlag, and that much padding.
 // kPullForRegion is kPull, with the region of the connecting relay as a short text after the mode.
-// For kForward, see CapacityForwarder, and for kTimestamps, DelayProbe.
-enum class ProbeMode : char {
-  kPush = 1,
-  kPull = 2,
-  kPullForRegion = 3,
-  kForward = 4,
-  kTimestamps = 5
-};
+// For kForward, see CapacityForwarder.
+enum class ProbeMode : char { kPush = 1, kPull = 2, kPullForRegion = 3, kForward = 4 };
 inline constexpr uint32_t kSourceBusyFlag = 1U << 31;  // Its own link or CPU delays the source.
 inline constexpr Bytes kMaxPaddingRequest = 1_GiB;
 

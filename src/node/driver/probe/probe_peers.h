@@ -15,7 +15,7 @@ using ProbePeers = std::vector<pb::NodeHello>;
 // nodes, so that they select different peers.
 ProbePeers SelectLinkProbePeers(const pb::PeerList& peers, uint64_t seed);
 
-// The relays of each region, for an origin's PathProbe.
+// The relays of each region, for the padding of an origin's paths.
 std::map<std::string, ProbePeers> SelectPathProbePeers(const pb::PeerList& peers);
 
 }  // namespace wavelength

@@ -1,6 +1,5 @@
 #include "node/driver/probe/probe_server.h"
 
-#include "node/driver/probe/delay_probe.h"
 #include "node/driver/short_text.h"
 
 namespace wavelength {
@@ -24,10 +23,6 @@ Task<> ProbeServer::ServeConnection(StreamSocket stream) {
   if (!co_await unmetered.ReadExactly(std::span(&mode, 1), ReadClock() + kModeTimeout)) co_return;
   if (static_cast<ProbeMode>(mode) == ProbeMode::kForward) {
     co_await forwarder_.ServeConnection(unmetered);
-    co_return;
-  }
-  if (static_cast<ProbeMode>(mode) == ProbeMode::kTimestamps) {
-    co_await DelayProbe::ServeConnection(unmetered, {egress_meter_, ingress_meter_}, egress_delay_);
     co_return;
   }
   const bool has_region = static_cast<ProbeMode>(mode) == ProbeMode::kPullForRegion;

@@ -27,8 +27,6 @@ class ProbeServer {
   void YieldToMedia(LinkPacer& pacer) { media_pacer_ = &pacer; }
   // Counts the padding that this node pushes.
   void AddOwnPadding(Bytes size);
-  // See DelayProbe::ServeConnection.
-  void SetEgressDelay(Duration delay) { egress_delay_ = delay; }
 
  private:
   Task<Status> ServePulls(PaddingSocket& socket);
@@ -39,7 +37,6 @@ class ProbeServer {
   TrafficMeter& egress_meter_;
   TrafficMeter& ingress_meter_;
   const CapacityForwarder& forwarder_;
-  std::atomic<Duration> egress_delay_{};
   LinkPacer* media_pacer_ = nullptr;
   std::mutex mutex_;  // Guards the following members.
   PaddingBudget budget_;
