@@ -1,6 +1,6 @@
 # Measuring capacity with the media itself
 
-`measure_with_media` is off. [The manual](../docs/capacity.md#measuring-with-media) has its model. It is meant to replace the probes, and
+`measure_with_media` is off. [The manual](../docs/capacity.md#the-model) has its model. It is meant to replace the probes, and
 [the remaining steps](#remaining-steps) say what must come first.
 
 ## The problem

@@ -10,6 +10,7 @@ constexpr const char* kAllPathsOfOrigin = "origin-0->relay-0,relay-1,relay-2";
 
 ControllerOptions MakeOptions() {
   ControllerOptions options;
+  options.layout.is_measured = true;
   options.layout.origins = {{"origin-0", 10_Gbps}, {"origin-1", 10_Gbps}};
   options.layout.regions = {{"region-0", 0, 3_Gbps, 3}};
   options.layout.links = {{"backbone-0", {{0, 1}, {0}}, 2_Gbps}};
@@ -203,9 +204,7 @@ TEST_F(SharedLinkTest, AnOriginWithRoomDoesNotExplainItsOnlyLatePath) {
 }
 
 TEST(PassiveNodeTest, ADeclaredLinkHasItsConfiguredRateUntilAllItsNodesMeasure) {
-  ControllerOptions options = MakeOptions();
-  options.layout.is_measured = true;
-  ScriptedShard shard(3, 1_Gbps, options);
+  ScriptedShard shard(3, 1_Gbps, MakeOptions());
   shard.RunFor(1s);
   EXPECT_EQ(GetReason(shard.ExecuteCall(MakePlayCall(1))), std::nullopt);
   for (size_t node = 0; node < shard.nodes.size(); ++node) {
