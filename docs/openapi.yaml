@@ -445,6 +445,13 @@ paths:
       responses:
         "200": {description: A PublicationState message, content: {application/octet-stream: {}}}
         default: {$ref: "#/components/responses/Problem"}
+  /v1/catalog/rights-check:
+    post:
+      summary: Check the window and the territory names of a TitleRights message
+      security: [{operatorToken: []}]
+      responses:
+        "204": {description: Valid}
+        default: {$ref: "#/components/responses/Problem"}
   /v1/catalog/refresh:
     post:
       summary: Load the newest title records
@@ -594,6 +601,9 @@ components:
         loaded:
           description: If false, this controller lacks the title's files, and duration_s is 0
           type: boolean
+        available_from: {type: string, format: date-time}
+        available_until: {type: string, format: date-time}
+        territories: {$ref: "#/components/schemas/Strings"}
         content_hash: {type: string}
         frame_count: {type: integer}
         audio_languages: {$ref: "#/components/schemas/Strings"}

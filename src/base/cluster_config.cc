@@ -8,6 +8,7 @@
 #include <map>
 #include <set>
 
+#include "base/address_set.h"
 #include "base/file.h"
 #include "base/toml_mapper.h"
 #include "base/valid_name.h"
@@ -59,11 +60,20 @@ void MapTls(TomlMapper& table, TlsConfig& tls) {
   if (table.HasKey("public_certificate_file")) table.RequireKey("public_key_file");
 }
 
+void MapAddressRanges(TomlMapper& table, std::string_view key, std::vector<std::string>& ranges) {
+  table.MapOptional(key, ranges);
+  for (const std::string& text : ranges) {
+    const Result<AddressRange> range = ParseAddressRange(text);
+    if (!range) table.RejectValue(key, range.error().message);
+  }
+}
+
 void MapHttpLimits(TomlMapper& table, HttpLimitsConfig& http) {
   table.MapOptional("max_request_size", http.max_request_size, {1024, 1 << 30});
   table.MapOptional("max_connections", http.max_connections, {.min = 1});
   table.MapOptional("idle_timeout_s", http.idle_timeout, {0.1, 86'400});
   table.MapOptional("viewer_idle_timeout_s", http.viewer_idle_timeout, {0.1, 86'400});
+  MapAddressRanges(table, "trusted_proxies", http.trusted_proxies);
 }
 
 void MapAudit(TomlMapper& table, AuditConfig& audit) {
@@ -86,6 +96,22 @@ void MapRegion(TomlMapper& table, RegionConfig& region) {
     if (IsSubnet(subnet)) continue;
     table.RejectValue("subnets",
                       fmt::format("\"{}\" is not a CIDR block like 10.1.0.0/16", subnet));
+  }
+}
+
+void MapTerritory(TomlMapper& table, TerritoryConfig& territory) {
+  MapName(table, territory.name);
+  if (boost::to_lower_copy(territory.name) == "all") {
+    table.RejectValue("name", "`ingest --territories all` reserves that name");
+  }
+  MapAddressRanges(table, "subnets", territory.subnets);
+  table.MapOptional("subnet_file", territory.subnet_file);
+  table.MapOptional("maxmind_file", territory.maxmind_file);
+  table.MapOptional("countries", territory.countries);
+  if (table.HasKey("maxmind_file")) table.RequireKey("countries");
+  if (table.HasKey("countries")) table.RequireKey("maxmind_file");
+  if (territory.subnets.empty() && territory.subnet_file.empty() && territory.countries.empty()) {
+    table.RejectValue("name", "the territory needs subnets, subnet_file or countries");
   }
 }
 
@@ -170,6 +196,7 @@ void MapCluster(TomlMapper& table, ClusterConfig& config) {
   table.MapTable("catalog", config.catalog, MapCatalog);
   for (const char* key : {"region", "store", "controller"}) table.RequireKey(key);
   table.MapTables("region", config.regions, MapRegion);
+  table.MapTables("territory", config.territories, MapTerritory);
   table.MapTables("store", config.stores, MapStore);
   table.MapTables("controller", config.controllers, MapController);
   table.MapTables("origin", config.origins, MapOrigin);
@@ -187,6 +214,11 @@ Status CheckUniqueNames(const ClusterConfig& config) {
   for (const RegionConfig& region : config.regions) {
     if (region_names.insert(region.name).second) continue;
     return MakeInvalidArgument("two regions have name = \"{}\"", region.name);
+  }
+  std::set<std::string_view> territory_names;
+  for (const TerritoryConfig& territory : config.territories) {
+    if (territory_names.insert(territory.name).second) continue;
+    return MakeInvalidArgument("two territories have name = \"{}\"", territory.name);
   }
   // Two spellings of one site would let it hold every replica of a title.
   std::map<std::string, std::string_view> sites_by_lower_case;

@@ -47,6 +47,8 @@ struct HttpLimitsConfig {
   Duration idle_timeout = 60s;
   // Replaces it after a call for an admitted stream, so that a seek needs no handshakes.
   Duration viewer_idle_timeout = 3h;
+  // The addresses and CIDR blocks whose X-Forwarded-For states the viewer's address.
+  std::vector<std::string> trusted_proxies;
 };
 
 // A controller deletes the oldest archived events once either limit is exceeded.
@@ -69,6 +71,15 @@ struct RegionConfig {
   // Other regions of the same shard, in order of preference. Their relays serve this region's
   // viewers while its own are down or full.
   std::vector<std::string> fallback_regions;
+};
+
+// The union of the addresses of up to three sources; see docs/rights.md.
+struct TerritoryConfig {
+  std::string name;
+  std::vector<std::string> subnets;
+  std::filesystem::path subnet_file;
+  std::filesystem::path maxmind_file;
+  std::vector<std::string> countries;  // ISO 3166-1 alpha-2 codes, for maxmind_file.
 };
 
 struct NodeConfig {
@@ -136,6 +147,7 @@ struct ClusterConfig {
   CatalogConfig catalog;
 
   std::vector<RegionConfig> regions;
+  std::vector<TerritoryConfig> territories;
   std::vector<StoreConfig> stores;
   std::vector<ControllerConfig> controllers;
   std::vector<OriginConfig> origins;

@@ -148,6 +148,38 @@ bool TitleRegistry::HasTitle(std::string_view id) const {
                              [&](const auto& entry) { return entry.second->title->id() == id; });
 }
 
+void TitleRegistry::SetRights(const std::string& id, const TitleRights& rights) {
+  const std::unique_lock lock(mutex_);
+  const auto entry = rights_by_id_.find(id);
+  const TitleRights former = entry == rights_by_id_.end() ? TitleRights() : *entry->second;
+  if (rights == former) return;
+  if (former.available_until) window_ends_.erase(window_ends_.find(*former.available_until));
+  if (rights.available_until) window_ends_.insert(*rights.available_until);
+  rights_by_id_.erase(id);
+  if (rights != TitleRights()) rights_by_id_[id] = std::make_shared<const TitleRights>(rights);
+  ++rights_change_count_;
+}
+
+std::shared_ptr<const TitleRights> TitleRegistry::FindRights(const std::string& id) const {
+  if (rights_change_count_ == 0) return nullptr;
+  const std::shared_lock lock(mutex_);
+  const auto entry = rights_by_id_.find(id);
+  return entry == rights_by_id_.end() ? nullptr : entry->second;
+}
+
+bool TitleRegistry::HasWindowEnd(Duration after, Duration until) const {
+  const std::shared_lock lock(mutex_);
+  const auto end = window_ends_.upper_bound(after);
+  return end != window_ends_.end() && *end <= until;
+}
+
+bool TitleRegistry::IsExcluded(const TitleQuery& query, const std::string& id) const {
+  if (std::ranges::binary_search(query.excluded_ids, id)) return true;
+  if (!query.accepts_rights) return false;
+  const auto entry = rights_by_id_.find(id);
+  return entry != rights_by_id_.end() && !query.accepts_rights(*entry->second);
+}
+
 void TitleRegistry::VisitTitles(const TitleQuery& query, auto visit) const {
   const NaturalOrder precedes;
   auto loaded = titles_by_id_.begin();
@@ -159,7 +191,7 @@ void TitleRegistry::VisitTitles(const TitleQuery& query, auto visit) const {
         (loaded != titles_by_id_.end() && !precedes(unloaded->first, loaded->first));
     const auto& [id, title] = is_loaded_next ? *loaded++ : *unloaded;
     if (unloaded != unloaded_end && unloaded->first == id) ++unloaded;
-    if (!std::ranges::binary_search(query.excluded_ids, id) && !visit(title)) return;
+    if (!IsExcluded(query, id) && !visit(title)) return;
   }
 }
 
@@ -171,16 +203,18 @@ TitlePage TitleRegistry::ListTitles(const TitleQuery& query) const {
     if (index++ >= query.offset) page.titles.push_back(title.placed);
   };
   const auto is_page_full = [&] { return page.titles.size() == query.limit; };
-  const auto is_excluded = [&](const std::string& id) {
-    return std::ranges::binary_search(query.excluded_ids, id);
-  };
   const std::shared_lock lock(mutex_);
   if (search.empty()) {
     page.total_count = titles_by_id_.size();
     for (const std::string& id : query.excluded_ids) page.total_count -= titles_by_id_.count(id);
+    for (const auto& [id, rights] : rights_by_id_) {
+      if (!query.accepts_rights) break;
+      page.total_count -= !query.accepts_rights(*rights) && hashed_titles_by_id_.contains(id) &&
+                          !std::ranges::binary_search(query.excluded_ids, id);
+    }
     for (const auto& [id, title] : unloaded_titles_by_id_) {
       if (!query.includes_unloaded) break;
-      page.total_count += !is_excluded(id) && !hashed_titles_by_id_.contains(id);
+      page.total_count += !IsExcluded(query, id) && !hashed_titles_by_id_.contains(id);
     }
     VisitTitles(query, [&](const CurrentTitle& title) {
       if (!is_page_full()) add_to_page(title);

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <atomic>
+#include <functional>
 #include <map>
 #include <memory>
 #include <optional>
@@ -13,6 +14,7 @@
 
 #include "catalog/search_text.h"
 #include "catalog/title.h"
+#include "catalog/title_rights.h"
 
 namespace wavelength {
 
@@ -48,6 +50,8 @@ struct TitleQuery {
   size_t limit = 50;
   std::vector<std::string> excluded_ids;  // Sorted.
   bool includes_unloaded = false;         // The unloaded versions of IDs that have no loaded one.
+  // If set, it selects among the titles that have rights. It must not call the registry.
+  std::function<bool(const TitleRights&)> accepts_rights;
 };
 
 struct TitlePage {
@@ -91,6 +95,15 @@ class TitleRegistry {
   // Whether the ID has a current or a retired version. It may visit every version.
   bool HasTitle(std::string_view id) const;
 
+  // Rights belong to an ID, and so to all of its versions. A writer sets them before it adds a
+  // version, and a reader finds them after the version, so no version appears without its rights.
+  void SetRights(const std::string& id, const TitleRights& rights);
+  // Null if the title has no restriction.
+  std::shared_ptr<const TitleRights> FindRights(const std::string& id) const;
+  uint64_t GetRightsChangeCount() const { return rights_change_count_; }
+  // Whether a title's available_until lies in (after, until].
+  bool HasWindowEnd(Duration after, Duration until) const;
+
   // Current versions by SearchRank and then by ID, with digits in numeric order. They are not
   // verified.
   TitlePage ListTitles(const TitleQuery& query) const;
@@ -112,12 +125,17 @@ class TitleRegistry {
 
   // Calls visit(title) in the order of the IDs until it returns false. Requires a lock of mutex_.
   void VisitTitles(const TitleQuery& query, auto visit) const;
+  // Requires a lock of mutex_.
+  bool IsExcluded(const TitleQuery& query, const std::string& id) const;
   // These require an exclusive lock of mutex_.
   void RemoveIfCurrent(uint64_t version);
   void SetDamaged(uint64_t version, bool is_damaged);
 
   std::atomic<uint64_t> damage_change_count_ = 0;
+  std::atomic<uint64_t> rights_change_count_ = 0;
   mutable std::shared_mutex mutex_;
+  std::unordered_map<std::string, std::shared_ptr<const TitleRights>> rights_by_id_;
+  std::multiset<Duration> window_ends_;
   std::set<uint64_t> damaged_versions_;
   std::map<std::string, std::set<std::string>> other_spellings_by_nfc_id_;
   std::map<std::string, CurrentTitle, NaturalOrder> unloaded_titles_by_id_;

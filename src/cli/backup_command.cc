@@ -48,6 +48,7 @@ constexpr std::array<std::pair<std::string_view, std::string_view>,
         {"republished", "removed after the backup, and now published again"},
         {"no_replica", "no origin that answered holds it; start its origins, or ingest it again"},
         {"unrecorded", "an origin holds a version that no record names; ingest it to publish it"},
+        {"rights", "its availability window or territories changed after the backup"},
     }};
 
 void PrintRestoreSummary(const RestoreSummary& summary, bool prints_json) {

@@ -1,3 +1,4 @@
+#include <algorithm>
 #include <thread>
 
 #include "base/file.h"
@@ -8,6 +9,7 @@
 #include "cli/command.h"
 #include "cli/takedown_warning.h"
 #include "ingest/archive_ingest.h"
+#include "ingest/rights_columns.h"
 #include "protocol/json_text.h"
 #include "replication/publisher.h"
 
@@ -100,6 +102,19 @@ Status RunIngest(IngestCommandOptions options) {
   return summary.Print(options.prints_json);
 }
 
+void AddRightsOption(CLI::App& command, const std::string& column, const std::string& type_name,
+                     const std::string& description, RightsChange& change) {
+  std::string name = "--" + column;
+  std::ranges::replace(name, '_', '-');
+  const auto parse = [name, column, &change](const std::string& text) {
+    const Status status = ParseRightsField(column, text, change);
+    if (!status) throw CLI::ValidationError(name, status.error().message);
+  };
+  command.add_option_function<std::string>(name, parse, description)
+      ->type_name(type_name)
+      ->excludes("--remove");
+}
+
 CommandAction ConfigureIngest(CLI::App& command) {
   auto options = std::make_shared<IngestCommandOptions>();
   IngestInputs& inputs = options->inputs;
@@ -119,6 +134,14 @@ CommandAction ConfigureIngest(CLI::App& command) {
       .add_option("--remove", options->removed_title_ids, "Remove titles; playing streams finish")
       ->type_name("ID")
       ->excludes(files);
+  AddRightsOption(command, "available_from", "TIME",
+                  "Embargo the titles until a time like 2030-01-31T20:15:00+01:00, or \"none\"",
+                  inputs.rights);
+  AddRightsOption(command, "available_until", "TIME",
+                  "Withdraw the titles at such a time, or \"none\"", inputs.rights);
+  AddRightsOption(command, "territories", "NAME,...",
+                  "Show the titles only in these territories of the configuration, or \"all\"",
+                  inputs.rights);
   command
       .add_option("--remove-subtitles", inputs.removed_subtitle_languages,
                   "Remove these subtitle tracks of the title that --title names")

@@ -37,6 +37,7 @@ constexpr auto kMediaExtensions = std::to_array<std::string_view>(
 constexpr auto kSecondaryExtensions = std::to_array<std::string_view>(
     {".3g2", ".dif", ".divx", ".dvr-ms", ".f4v", ".h264", ".hevc", ".ismv", ".m1v", ".m2p", ".m2t",
      ".mod", ".mpe", ".mpv",  ".ogm",    ".qt",  ".rm",   ".rmvb", ".tod",  ".trp", ".vro"});
+constexpr auto kTextExtensions = std::to_array<std::string_view>({".csv", ".tsv", ".txt"});
 
 bool HasExtension(const fs::path& path, std::span<const std::string_view> extensions) {
   return std::ranges::count(extensions, boost::to_lower_copy(path.extension().string())) > 0;
@@ -69,18 +70,20 @@ std::string ReadPrefix(const fs::path& path) {
 }
 
 bool IsTextFile(const fs::path& path) {
-  constexpr auto kTextExtensions = std::to_array<std::string_view>({".csv", ".tsv", ".txt"});
   return HasExtension(path, kTextExtensions) ||
          (!HasMediaExtension(path) && ReadPrefix(path).find('\0') == std::string::npos);
 }
 
 std::span<const TableColumn> GetManifestColumns() {
-  static const std::array<TableColumn, 5> kColumns{{
+  static const std::array<TableColumn, 8> kColumns{{
       {"file", true, {"files", "filename", "path"}},
       {"id", false, {"title_id"}},
       {"title", false},
       {"name", false},
       {"description", false},
+      GetRightsColumns()[0],
+      GetRightsColumns()[1],
+      GetRightsColumns()[2],
   }};
   return kColumns;
 }
@@ -91,6 +94,37 @@ bool IsManifest(const fs::path& path) {
   // The search for a header parses every line with every delimiter, so traces are excluded first.
   return (boost::contains(prefix, "file") || boost::contains(prefix, "path")) &&
          HasTableHeader(prefix, GetManifestColumns());
+}
+
+// A directory's manifest is not read, so the directory's titles would lack the rights in it.
+Status CheckManifestHasNoRights(const fs::path& path) {
+  const std::string prefix = ReadPrefix(path);
+  const auto make_error = [&](std::string_view column) {
+    return MakeInvalidArgument(
+        "{} has the column {}, so no title of its directory is published; name that manifest "
+        "instead of the directory",
+        path.string(), QuoteText(column));
+  };
+  const auto check_row = [&](const TableRow& row) -> Status {
+    for (const TableColumn& column : GetRightsColumns()) {
+      if (row.HasColumn(column.name)) return make_error(column.name);
+    }
+    return {};
+  };
+  Status status;
+  const auto record_error = [&](const Status& result) {
+    if (!result) status = result;
+    return result;
+  };
+  const auto check_column = [&](const std::string& name) {
+    return record_error(ResemblesRightsColumn(name) ? Status(make_error(name)) : Status());
+  };
+  // The prefix can end within a row, and the manifest's other errors do not concern the directory.
+  std::ignore = ReadTable(prefix, GetManifestColumns(),
+                          [&](const TableRow& row) { return record_error(check_row(row)); },
+                          {.handle_row_error = [](const Status&) { return Status(); },
+                           .handle_unknown_column = check_column});
+  return status;
 }
 
 // Converts `text` to NFC, and replaces each run of ASCII characters that a title ID cannot contain
@@ -155,6 +189,7 @@ Result<IngestJob> ParseManifestRow(const TableRow& row, const fs::path& director
   const std::string title = NormalizeToNfc(row.GetText("title"));
   if (job.title_id.empty() && IsValidTitleId(title)) job.title_id = title;
   if (!job.name) job.name = find_text("title");
+  WL_ASSIGN_OR_RETURN(job.rights, ParseRightsCells(row));
 
   if (row.GetText("file").empty()) return row.MakeCellError("file", "is empty");
   job.files = ParseFileCell(row.GetText("file"), directory);
@@ -314,6 +349,13 @@ class JobCollector {
 
   Status AddDirectory(const fs::path& directory) {
     WL_ASSIGN_OR_RETURN(const auto* names, ListDirectory(directory));
+    for (const std::string& name : *names) {
+      std::error_code ignored;
+      if (!name.starts_with('.') && HasExtension(name, kTextExtensions) &&
+          fs::is_regular_file(directory / name, ignored) && IsManifest(directory / name)) {
+        WL_RETURN_IF_ERROR(CheckManifestHasNoRights(directory / name));
+      }
+    }
     std::ranges::move(playlist_finder_.FindTitlePlaylists(directory, *names),
                       std::back_inserter(playlists_));
     for (const std::string& name : *names) {
@@ -361,9 +403,9 @@ class JobCollector {
   Status ReportUnknownColumn(const fs::path& manifest, const std::string& name) {
     if (ResemblesRightsColumn(name)) {
       return MakeInvalidArgument(
-          "the column {} resembles a restriction of rights, which this release cannot enforce, so "
-          "no title of the manifest is published; delete the column and the rows that may not be "
-          "shown now to every viewer",
+          "the column {} resembles a restriction of rights, so no title of the manifest is "
+          "published; rename it to available_from, available_until or territories, or delete it "
+          "and the rows that it restricts",
           QuoteText(name));
     }
     const auto columns = std::views::transform(GetManifestColumns(), &TableColumn::name);
@@ -383,6 +425,7 @@ class JobCollector {
     }
     if (inputs_.name) job.name = inputs_.name;
     if (inputs_.description) job.description = inputs_.description;
+    WL_RETURN_IF_ERROR(AddRightsOptions(inputs_.rights, job.rights));
     WL_RETURN_IF_ERROR(ValidateJob(job));
     if (has_only_subtitles) return AddSubtitleJob(std::move(job));
     if (!inputs_.removed_subtitle_languages.empty())
@@ -410,6 +453,13 @@ class JobCollector {
   // Several arguments or rows may give subtitles of one title, which are then one job.
   Status AddSubtitleJob(IngestJob job) {
     const fs::path file = job.files.front();
+    // The row may be merged into an earlier one, which has its own rights.
+    const auto earlier = rights_by_title_id_.find(job.title_id);
+    if (earlier != rights_by_title_id_.end() && job.rights != inputs_.rights &&
+        job.rights != earlier->second) {
+      return MakeInvalidArgument("{}: an earlier row gives title {} other rights", file.string(),
+                                 QuoteText(job.title_id));
+    }
     for (const fs::path& path : std::exchange(job.files, {})) {
       if (!sidecar_files_.contains(path.lexically_normal()))
         job.subtitle_files.push_back({path, ParseSubtitleFileName(path, job.title_id).second});
@@ -438,6 +488,7 @@ class JobCollector {
     }
     for (const SubtitleFile& subtitle_file : job.subtitle_files)
       sidecar_files_.insert(subtitle_file.path.lexically_normal());
+    rights_by_title_id_[job.title_id] = job.rights;
     if (TakeEntry()) list_.jobs.push_back(std::move(job));
     return {};
   }
@@ -484,6 +535,7 @@ class JobCollector {
   // By title ID. The index is absent if the job belongs to another part.
   std::map<std::string, std::optional<size_t>> subtitle_job_indexes_;
   std::map<std::string, fs::path> files_by_title_id_;
+  std::map<std::string, RightsChange> rights_by_title_id_;
   std::map<fs::path, std::set<std::string>> names_by_directory_;
 };
 
@@ -505,9 +557,11 @@ Result<IngestJobList> ListIngestJobs(const IngestInputs& inputs) {
                                inputs.part_count);
   }
   if (inputs.paths.empty() && inputs.title_id &&
-      (inputs.name || inputs.description || !inputs.removed_subtitle_languages.empty())) {
+      (inputs.name || inputs.description || !inputs.removed_subtitle_languages.empty() ||
+       !inputs.rights.empty())) {
     IngestJob job{NormalizeToNfc(*inputs.title_id), inputs.name, inputs.description};
     job.removed_subtitle_languages = inputs.removed_subtitle_languages;
+    job.rights = inputs.rights;
     WL_RETURN_IF_ERROR(ValidateJob(job));
     return IngestJobList{.jobs = {job}};
   }

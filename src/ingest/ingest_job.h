@@ -7,6 +7,7 @@
 #include <vector>
 
 #include "base/result.h"
+#include "catalog/title_rights.h"
 
 namespace wavelength {
 
@@ -34,6 +35,7 @@ struct IngestJob {
   // Without `files`, each adds or replaces the track of its language.
   std::vector<SubtitleFile> subtitle_files;
   std::vector<std::string> removed_subtitle_languages;  // Only without `files`.
+  RightsChange rights;
 };
 
 // The arguments of `wavelength ingest` that select titles.
@@ -48,6 +50,7 @@ struct IngestInputs {
   // Selects one of `part_count` disjoint shares of the titles; see GetPartIndex.
   size_t part_count = 1;
   size_t part_index = 0;
+  RightsChange rights;  // For every title.
 };
 
 struct IngestJobList {

@@ -28,9 +28,9 @@ constexpr Duration kStatedDurationTolerance = 2s;
 Result<IngestOutcome> UpdateLabel(PublicationClient& client, const IngestJob& job) {
   const uint64_t version = job.files.empty() ? 0 : client.initial_state().version;
   WL_ASSIGN_OR_RETURN(const bool is_unchanged,
-                      client.ConfirmPublication(version, {job.name, job.description}));
+                      client.ConfirmPublication(version, {job.name, job.description, job.rights}));
   if (is_unchanged) return IngestOutcome::kUnchanged;
-  WL_RETURN_IF_ERROR(client.ChangeLabel({job.name, job.description}));
+  WL_RETURN_IF_ERROR(client.ChangeLabel({job.name, job.description, job.rights}));
   return IngestOutcome::kPublished;
 }
 
@@ -301,9 +301,10 @@ class TitleIngester {
 
   Result<IngestOutcome> PublishFiles(const pb::TitleManifest& manifest, const fs::path& directory,
                                      bool reuses_media) {
-    const LabelChange label = published_.label || job_.files.empty()
-                                  ? LabelChange{job_.name, job_.description}
-                                  : LabelChange{job_.GetName(), job_.description.value_or("")};
+    const LabelChange label =
+        published_.label || job_.files.empty()
+            ? LabelChange{job_.name, job_.description, job_.rights}
+            : LabelChange{job_.GetName(), job_.description.value_or(""), job_.rights};
     WL_RETURN_IF_ERROR(PublishTitle(client_, manifest, directory, label, observer_.report_warning,
                                     {source_, reuses_media}));
     return IngestOutcome::kPublished;
@@ -356,6 +357,7 @@ Result<IngestOutcome> IngestTitle(const ClusterAccess& cluster, const IngestJob&
   WL_ASSIGN_OR_RETURN(const FileDescriptor lock, LockDirectory(title_directory));
   WL_ASSIGN_OR_RETURN(PublicationClient client,
                       PublicationClient::Open(cluster, job.title_id, baseline));
+  WL_RETURN_IF_ERROR(client.CheckRights(job.rights));
   return TitleIngester(client, job, options, observer, title_directory).IngestJobFiles();
 }
 

@@ -14,6 +14,7 @@
 #include "net/http_connection.h"
 #include "net/session_tickets.h"
 #include "net/tcp_socket.h"
+#include "net/trusted_proxies.h"
 
 namespace wavelength {
 namespace {
@@ -113,8 +114,11 @@ class HttpSession final : ServerRequest {
  public:
   HttpSession(const HttpServerOptions& options, const HttpRouter& router,
               HttpConnection& connection, std::string peer, ConnectionSlot& slot)
-      : options_(options), router_(router), connection_(connection), slot_(slot) {
-    peer_ip = std::move(peer);
+      : options_(options),
+        router_(router),
+        connection_(connection),
+        slot_(slot),
+        connection_ip_(std::move(peer)) {
     RestartPeerWait();
   }
 
@@ -214,6 +218,10 @@ class HttpSession final : ServerRequest {
     if (const Status status = NormalizeTarget(target); !status) {
       co_return MakeErrorResponse(status.error());
     }
+    Result<std::string> client_ip =
+        ResolveClientIp(connection_ip_, headers, options_.trusted_proxies);
+    if (!client_ip) co_return MakeErrorResponse(client_ip.error());
+    peer_ip = std::move(*client_ip);
 
     const HttpRouter::Route* route = router_.FindRoute(*this);
     if (!route) co_return HandleUnroutedRequest();
@@ -330,6 +338,7 @@ class HttpSession final : ServerRequest {
   const HttpRouter& router_;
   HttpConnection& connection_;
   ConnectionSlot& slot_;
+  const std::string connection_ip_;
   std::optional<EvictableScope> evictable_;
   Duration idle_timeout_ = options_.idle_timeout;
   size_t sent_prefix_size_ = 0;

@@ -3,6 +3,7 @@
 #include <memory>
 #include <string>
 
+#include "base/address_set.h"
 #include "net/http_router.h"
 #include "net/tcp.h"
 
@@ -15,6 +16,7 @@ struct HttpServerOptions {
   // To receive a request once it has begun, and to transfer each block of a file or response.
   Duration transfer_timeout = 10s;
   bool allows_cross_origin = false;  // Adds the CORS fields and answers preflight requests.
+  AddressSet trusted_proxies;        // Their X-Forwarded-For gives ServerRequest::peer_ip.
 };
 
 // Serves HTTP/1.1 until the result is destroyed.

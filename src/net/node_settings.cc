@@ -66,6 +66,7 @@ HttpServerOptions MakeHttpServerOptions(const ClusterConfig& config, const NodeC
                             .max_body_size = config.http.max_request_size,
                             .idle_timeout = config.http.idle_timeout};
   options.listen.max_connection_count = config.http.max_connections;
+  options.trusted_proxies = AddressSet(ParseAddressRanges(config.http.trusted_proxies).value());
   return options;
 }
 

@@ -26,6 +26,13 @@ struct PlaybackReport {
   Duration stall_time{};
 };
 
+// What a request shows about its sender's rights; see docs/rights.md.
+struct ViewerScope {
+  std::vector<std::string> territories;  // Those that contain its address.
+  // The titles that its viewer token names. Absent: the request is not limited to any.
+  std::optional<std::vector<std::string>> title_ids;
+};
+
 enum class StreamCallKind {
   kPlay,       // POST /v1/streams
   kGet,        // GET /v1/streams/ID; waits for the decision while the stream is queued
@@ -52,6 +59,7 @@ struct StreamCall {
   Duration round_trip{};        // Of the client's connection, as the controller's TCP measured it.
   std::string asked_relay;      // The relay that passed the call on, if any.
   std::string caller_ip;        // For the controller's driver, which tells the stream's relays.
+  ViewerScope viewer_scope;
 
   // kPlay.
   std::string title;
@@ -71,7 +79,8 @@ struct StreamCall {
 
   // kPlay of a probe, and kClaim, which seeks a stream with this key if stream_id is 0.
   uint64_t prober_key = 0;
-  bool is_probe = false;  // kClaim: a later call can claim the stream again.
+  // kClaim: a later call can claim the stream again. kHeartbeat: its caller gets a media token.
+  bool is_probe = false;
 
   Duration position{};                            // kPlay, kSeek.
   std::optional<ClientPosition> client_position;  // kLocate; optional for kPause and kResume.
@@ -82,23 +91,27 @@ struct StreamCall {
 };
 
 enum class ProblemReason {
-  kUnknownTitle,         // 404
-  kTitleTakenDown,       // 410
-  kStreamTakenDown,      // 410
-  kUnknownStream,        // 404
-  kUnknownResource,      // 404
-  kUnknownRegion,        // 422
-  kPositionPastEnd,      // 422, or 416 for a byte offset
-  kBufferTooSmall,       // 422
-  kAccessRateTooLow,     // 422
-  kIdempotencyMismatch,  // 422
-  kUnauthorized,         // 401
-  kInvalidRequest,       // 400
-  kStalePlayback,        // 410: a seek has replaced this media_url
-  kSwitchUnresolved,     // 409
-  kQuotaExceeded,        // 429
-  kTitleDamaged,         // 500: no origin has an intact copy
-  kNoCapacity,           // 503, as are the rest
+  kUnknownTitle,          // 404
+  kTitleTakenDown,        // 410
+  kStreamTakenDown,       // 410
+  kTitleNotYetAvailable,  // 403
+  kTitleExpired,          // 410
+  kOutsideTerritory,      // 403
+  kNotEntitled,           // 403
+  kUnknownStream,         // 404
+  kUnknownResource,       // 404
+  kUnknownRegion,         // 422
+  kPositionPastEnd,       // 422, or 416 for a byte offset
+  kBufferTooSmall,        // 422
+  kAccessRateTooLow,      // 422
+  kIdempotencyMismatch,   // 422
+  kUnauthorized,          // 401
+  kInvalidRequest,        // 400
+  kStalePlayback,         // 410: a seek has replaced this media_url
+  kSwitchUnresolved,      // 409
+  kQuotaExceeded,         // 429
+  kTitleDamaged,          // 500: no origin has an intact copy
+  kNoCapacity,            // 503, as are the rest
   kNoBackup,
   kNoCpuTime,
   kQueueFull,
@@ -136,6 +149,7 @@ struct StreamReply {
   std::string relay_url;
   std::string backup_relay_url;  // Empty without a backup relay.
   std::string origin;
+  std::string territory;  // For the MediaToken.
   bool is_protected = false;
   // False if the relay reports no connection of the viewer, or has probably failed.
   bool is_connected = false;

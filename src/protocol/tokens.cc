@@ -8,9 +8,13 @@
 
 #include <array>
 #include <boost/algorithm/hex.hpp>
+#include <boost/algorithm/string/split.hpp>
+#include <boost/url/decode_view.hpp>
+#include <boost/url/pct_string_view.hpp>
 
 #include "base/check.h"
 #include "base/number_text.h"
+#include "base/quoted_text.h"
 #include "protocol/http_message.h"
 
 namespace wavelength {
@@ -26,6 +30,37 @@ std::string EncodeHex(const unsigned char* bytes, size_t size) {
 std::optional<uint64_t> ParseHexWordAt(std::string_view text, size_t index) {
   if (text.size() < (index + 1) * kHexWordLength) return std::nullopt;
   return ParseHexWord(text.substr(index * kHexWordLength, kHexWordLength));
+}
+
+constexpr size_t kMediaTokenLength = 3 * kHexWordLength + Signer::kSignatureLength;
+// The two kinds of viewer token have different purposes, so that neither verifies as the other.
+constexpr std::string_view kViewerPurpose = "viewer";
+constexpr std::string_view kEntitlementPurpose = "entitlement";
+
+std::string SignClaims(const Signer& signer, std::string_view purpose, std::string_view subject,
+                       std::chrono::seconds expiry) {
+  const std::string claims = fmt::format("{}.{}", subject, expiry.count());
+  return fmt::format("{}.{}", claims, signer.SignMessage(purpose, claims));
+}
+
+// `subject` is "ID,ID:VIEWER".
+Status ParseEntitlement(std::string_view subject, ViewerToken& token) {
+  const size_t colon = subject.find(':');
+  if (colon == std::string_view::npos) {
+    return MakeInvalidArgument("the viewer token has no ':' after its title IDs");
+  }
+  token.viewer = subject.substr(colon + 1);
+  std::vector<std::string>& ids = token.title_ids.emplace();
+  boost::split(ids, subject.substr(0, colon), [](char character) { return character == ','; });
+  for (std::string& id : ids) {
+    const auto encoded = boost::urls::make_pct_string_view(id);
+    if (!encoded) {
+      return MakeInvalidArgument("title ID {} of the viewer token has an invalid percent-encoding",
+                                 QuoteText(id));
+    }
+    id = encoded->decode();
+  }
+  return {};
 }
 
 }  // namespace
@@ -97,14 +132,19 @@ std::optional<StreamId> ParseStreamId(std::string_view text) {
 std::string SignMediaToken(const Signer& signer, const MediaToken& token, std::string_view relay) {
   const std::string fields = fmt::format("{:016x}{:016x}{:016x}", token.stream_id, token.generation,
                                          static_cast<uint64_t>(token.expiry.count()));
-  return fields + signer.SignMessage("media", fields + std::string(relay));
+  // No name of a relay contains '/'.
+  const std::string message =
+      fmt::format("{}{}{}{}", fields, relay, token.territory.empty() ? "" : "/", token.territory);
+  return fields + signer.SignMessage("media", message) + token.territory;
 }
 
 std::optional<MediaToken> VerifyMediaToken(const Signer& signer, std::string_view text,
                                            std::string_view relay) {
-  const MediaToken token{.stream_id = ParseHexWordAt(text, 0).value_or(0),
-                         .generation = ParseHexWordAt(text, 1).value_or(0),
-                         .expiry = Duration(ParseHexWordAt(text, 2).value_or(0))};
+  const MediaToken token{
+      .stream_id = ParseHexWordAt(text, 0).value_or(0),
+      .generation = ParseHexWordAt(text, 1).value_or(0),
+      .expiry = Duration(ParseHexWordAt(text, 2).value_or(0)),
+      .territory = std::string(text.substr(std::min(text.size(), kMediaTokenLength)))};
   const auto sign = [&](const Signer& key) { return SignMediaToken(key, token, relay); };
   if (!signer.HasSigned(text, sign)) return std::nullopt;
   return token;
@@ -112,24 +152,38 @@ std::optional<MediaToken> VerifyMediaToken(const Signer& signer, std::string_vie
 
 std::string SignViewerToken(const Signer& signer, std::string_view viewer,
                             std::chrono::seconds expiry) {
-  const std::string claims = fmt::format("{}.{}", viewer, expiry.count());
-  return fmt::format("{}.{}", claims, signer.SignMessage("viewer", claims));
+  return SignClaims(signer, kViewerPurpose, viewer, expiry);
+}
+
+std::string SignEntitlementToken(const Signer& signer, std::span<const std::string> title_ids,
+                                 std::string_view viewer, std::chrono::seconds expiry) {
+  std::vector<std::string> encoded_ids;
+  for (const std::string& id : title_ids) encoded_ids.push_back(EncodeUrlComponent(id));
+  return SignClaims(signer, kEntitlementPurpose,
+                    fmt::format("{}:{}", fmt::join(encoded_ids, ","), viewer), expiry);
 }
 
 Result<ViewerToken> VerifyViewerToken(const Signer& signer, std::string_view text) {
   const std::string_view claims = text.substr(0, text.rfind('.'));
   const size_t separator = claims.rfind('.');
-  const std::string_view viewer = claims.substr(0, separator);
+  const std::string_view subject = claims.substr(0, separator);
   const std::chrono::seconds expiry(ParseNumber<int64_t>(claims.substr(separator + 1)).value_or(0));
-  const auto sign = [&](const Signer& key) { return SignViewerToken(key, viewer, expiry); };
-  if (!signer.HasSigned(text, sign)) {
-    return MakeError(ErrorCode::kPermissionDenied, "the viewer token is missing or invalid");
+  const auto is_signed_for = [&](std::string_view purpose) {
+    return signer.HasSigned(
+        text, [&](const Signer& key) { return SignClaims(key, purpose, subject, expiry); });
+  };
+  ViewerToken token{std::string(subject), expiry};
+  if (!is_signed_for(kViewerPurpose)) {
+    if (!is_signed_for(kEntitlementPurpose)) {
+      return MakeError(ErrorCode::kPermissionDenied, "the viewer token is missing or invalid");
+    }
+    WL_RETURN_IF_ERROR(ParseEntitlement(subject, token));
   }
   // The viewer goes into the log, whose parser rejects other encodings.
-  if (!google::protobuf::internal::IsStructurallyValidUTF8(std::string(viewer))) {
+  if (!google::protobuf::internal::IsStructurallyValidUTF8(std::string(subject))) {
     return MakeInvalidArgument("the viewer of the viewer token is not UTF-8");
   }
-  return ViewerToken{std::string(viewer), expiry};
+  return token;
 }
 
 }  // namespace wavelength

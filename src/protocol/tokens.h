@@ -5,6 +5,7 @@
 #include <span>
 #include <string>
 #include <string_view>
+#include <vector>
 
 #include "base/result.h"
 #include "base/units.h"
@@ -67,7 +68,8 @@ inline constexpr std::string_view kRenewalParameter = "renews";
 struct MediaToken {
   StreamId stream_id = 0;
   uint64_t generation = 0;
-  Duration expiry{};  // In the ledger time of the stream's shard.
+  Duration expiry{};      // In the ledger time of the stream's shard.
+  std::string territory;  // If not empty, only its addresses may read the stream.
 };
 
 std::string SignMediaToken(const Signer& signer, const MediaToken& token, std::string_view relay);
@@ -79,10 +81,14 @@ std::optional<MediaToken> VerifyMediaToken(const Signer& signer, std::string_vie
 // Times count from the Unix epoch.
 std::string SignViewerToken(const Signer& signer, std::string_view viewer,
                             std::chrono::seconds expiry);
+// A viewer token that permits only `title_ids`.
+std::string SignEntitlementToken(const Signer& signer, std::span<const std::string> title_ids,
+                                 std::string_view viewer, std::chrono::seconds expiry);
 
 struct ViewerToken {
   std::string viewer;
   std::chrono::seconds expiry{};
+  std::optional<std::vector<std::string>> title_ids;  // Absent: it permits every title.
 };
 
 // kPermissionDenied for a wrong signature. The caller checks the expiry.

@@ -1,5 +1,6 @@
 #include "replication/catalog_recovery.h"
 
+#include "replication/rights_record.h"
 #include "replication/title_record.h"
 
 namespace wavelength {
@@ -21,7 +22,15 @@ bool IsBackupOfRecord(const pb::TitleRecord& recovered, const pb::TitleRecord& r
   const pb::VersionRecord* recovered_version = FindVersion(recovered, recovered.current_version());
   return recovered.revision() == record.revision() + 1 && !recovered.is_taken_down() && version &&
          recovered_version && recovered.current_version() == record.current_version() &&
+         DecodeRights(recovered.rights()) == DecodeRights(record.rights()) &&
          recovered_version->label().SerializeAsString() == version->label().SerializeAsString();
+}
+
+// An `ingest` between the loss of the store and its restore makes a newer record than `recovered`,
+// but without the rights that the title had.
+bool LacksRights(const pb::TitleRecord& record, const pb::TitleRecord& recovered) {
+  return (!record.has_rights() || recovered.revision() > record.revision()) &&
+         DecodeRights(record.rights()) != DecodeRights(recovered.rights());
 }
 
 }  // namespace
@@ -44,12 +53,16 @@ CatalogRecovery::CatalogRecovery(const pb::StoreBackup& backup) {
     record.set_title_id(version.manifest().title_id());
     record.set_revision(version.revision());
     SetCurrentVersion(record, version);
+    if (version.has_rights()) SetRights(record, version.rights());
     AddRecord(record);
     titles_[record.title_id()].backup = version;
   }
   for (pb::TitleRecord record : backup.withdrawn_titles()) {
-    if (!record.versions().empty())
-      titles_[record.title_id()].taken_down_version = record.versions(0);
+    if (!record.versions().empty()) {
+      pb::VersionRecord& version =
+          titles_[record.title_id()].taken_down_version.emplace(record.versions(0));
+      if (record.has_rights()) *version.mutable_rights() = record.rights();
+    }
     if (record.is_taken_down()) titles_[record.title_id()].taken_down_revision = record.revision();
     record.clear_versions();
     AddRecord(record);
@@ -76,6 +89,9 @@ void CatalogRecovery::AddRecord(const pb::TitleRecord& record) {
   std::optional<pb::TitleRecord>& restored = evidence.newest_restored_record;
   if (IsRestoredRecord(record) && (!restored || IsNewerRecord(record, *restored)))
     restored = record;
+  std::optional<pb::TitleRecord>& with_rights = evidence.newest_record_with_rights;
+  if (record.has_rights() && (!with_rights || IsNewerRecord(record, *with_rights)))
+    with_rights = record;
   for (const pb::VersionRecord& version : record.versions()) {
     evidence.recorded_versions.try_emplace(version.manifest().version(), version);
   }
@@ -140,6 +156,8 @@ CatalogRecovery::Outcome CatalogRecovery::RecoverRecord(pb::TitleRecord record,
   outcome.is_changed = evidence.newest_record &&
                        !IsBackupOfRecord(*evidence.newest_record, record) &&
                        AdoptRecoveredRecord(record, *evidence.newest_record);
+  const std::optional<pb::TitleRecord>& with_rights = evidence.newest_record_with_rights;
+  const bool lacks_rights = with_rights && LacksRights(record, *with_rights);
   const std::optional<pb::VersionRecord>& taken_down = evidence.taken_down_version;
   const bool is_takedown_undone = taken_down && !record.is_taken_down() &&
                                   FindVersion(record, taken_down->manifest().version());
@@ -149,8 +167,9 @@ CatalogRecovery::Outcome CatalogRecovery::RecoverRecord(pb::TitleRecord record,
   outcome.is_republished =
       record.current_version() == 0 && backup &&
       (!record.has_restored_revision() || backup->revision() > record.restored_revision());
-  if (outcome.is_republished) {
-    SetCurrentVersion(record, *backup);
+  if (outcome.is_republished || lacks_rights) {
+    if (outcome.is_republished) SetCurrentVersion(record, *backup);
+    if (lacks_rights) SetRights(record, with_rights->rights());
     AdvanceRevision(record);
     outcome.is_changed = true;
   }
@@ -203,6 +222,8 @@ void CatalogRecovery::ReportDifferences(const Outcome& outcome, const Evidence& 
   } else if (current->label().SerializeAsString() != backup->label().SerializeAsString()) {
     add_difference(Difference::RENAMED, number);
   }
+  if (current && backup && DecodeRights(record.rights()) != DecodeRights(backup->rights()))
+    add_difference(Difference::RIGHTS, number);
   if (current && is_taken_down) add_difference(Difference::WITHDRAWN, number);
   if (current && !evidence.holders_by_version.contains(number)) {
     add_difference(Difference::NO_REPLICA, number);

@@ -4,6 +4,7 @@
 
 #include "base/number_text.h"
 #include "base/parallel_for.h"
+#include "replication/rights_record.h"
 #include "replication/title_record.h"
 
 namespace wavelength {
@@ -19,6 +20,9 @@ constexpr Duration kMaxTotalLoadTime = 25min;
 
 Status CheckLoaded(const TitleRegistry& registry, const pb::TitleRecord& record) {
   const auto placed = registry.FindById(record.title_id());
+  const auto rights = registry.FindRights(record.title_id());
+  if ((rights ? *rights : TitleRights()) != DecodeRights(record.rights()))
+    return MakeError(ErrorCode::kUnavailable, "it has not loaded the rights");
   const pb::VersionRecord* current = FindVersion(record, record.current_version());
   if (!current) {
     if (!placed || !FindVersion(record, placed->title->version())) return {};

@@ -3,6 +3,7 @@
 #include "base/number_text.h"
 #include "base/quoted_text.h"
 #include "replication/message_body.h"
+#include "replication/rights_record.h"
 #include "replication/title_record.h"
 
 namespace wavelength {
@@ -73,6 +74,7 @@ Result<Publication> FetchPublication(ClusterClient& controllers, std::string_vie
   state.version = record.current_version();
   if (current) state.record = *current;
   state.revision = record.revision();
+  state.rights = DecodeRights(record.rights());
   state.is_taken_down = record.is_taken_down();
   state.precondition = fmt::format("revision={}&fence={}&confirmation={}",
                                    FormatHexWord(record.revision()), FormatHexWord(reply.fence()),
@@ -118,7 +120,8 @@ Result<bool> PublicationClient::ConfirmPublication(uint64_t version, const Label
   WL_ASSIGN_OR_RETURN(const Publication state, ConfirmFields(version, label));
   if (state.version == 0) return MakeSupersededError(title_id_, "removed");
   if (version != 0 && state.version != version) return MakeSupersededError(title_id_, "published");
-  return state.label && label.name.value_or(state.label->name()) == state.label->name() &&
+  return label.rights.ApplyTo(state.rights) == state.rights && state.label &&
+         label.name.value_or(state.label->name()) == state.label->name() &&
          label.description.value_or(state.label->description()) == state.label->description();
 }
 
@@ -132,6 +135,8 @@ Result<Publication> PublicationClient::ConfirmFields(uint64_t version, const Lab
       confirmation.set_name_store_revision(start);
     if (state.label && label.description == state.label->description())
       confirmation.set_description_store_revision(start);
+    if (!label.rights.empty() && label.rights.ApplyTo(state.rights) == state.rights)
+      confirmation.set_rights_store_revision(start);
     if (SumConfirmation(confirmation) == 0) return state;
     HttpRequest request{
         .method = "PUT",
@@ -149,6 +154,15 @@ Result<Publication> PublicationClient::ConfirmFields(uint64_t version, const Lab
 
 bool PublicationClient::IsLaterCommand(uint64_t store_revision) const {
   return baseline_.store_revision != 0 && store_revision > baseline_.store_revision;
+}
+
+Status PublicationClient::CheckRights(const RightsChange& change) {
+  if (change.empty()) return {};
+  const pb::TitleRights rights = EncodeRights(change.ApplyTo(initial_state_.rights));
+  WL_RETURN_IF_ERROR(controllers_->FetchBody(
+      {.method = "POST", .target = "/v1/catalog/rights-check", .body = rights.SerializeAsString()},
+      {.timeout = kControllerTimeout}));
+  return {};
 }
 
 Result<std::optional<Duration>> PublicationClient::FetchDuration() {
@@ -176,6 +190,9 @@ Status PublicationClient::RecordVersion(pb::VersionRecord version, const LabelCh
   return SubmitChange([&](const Publication& state) -> Result<HttpRequest> {
     WL_RETURN_IF_ERROR(CheckVersion(state, version.manifest().version()));
     WL_ASSIGN_OR_RETURN(*version.mutable_label(), MergeLabel(state, change, default_label));
+    if (!change.rights.empty()) {
+      WL_ASSIGN_OR_RETURN(*version.mutable_rights(), MergeRights(state, change.rights));
+    }
     return HttpRequest{.method = "PUT",
                        .target = fmt::format("{}?{}&{}", path_, query, state.precondition),
                        .body = version.SerializeAsString()};
@@ -195,9 +212,15 @@ Status PublicationClient::ChangeLabel(const LabelChange& change) {
   return SubmitChange([&](const Publication& state) -> Result<HttpRequest> {
     if (state.version == 0) return MakeNotPublishedError(title_id_);
     WL_ASSIGN_OR_RETURN(const pb::TitleLabel label, MergeLabel(state, change, {}));
+    pb::TitleUpdate update;
+    update.set_name(label.name());
+    update.set_description(label.description());
+    if (!change.rights.empty()) {
+      WL_ASSIGN_OR_RETURN(*update.mutable_rights(), MergeRights(state, change.rights));
+    }
     return HttpRequest{.method = "PATCH",
                        .target = path_ + '?' + state.precondition,
-                       .body = label.SerializeAsString()};
+                       .body = update.SerializeAsString()};
   });
 }
 
@@ -225,7 +248,7 @@ bool PublicationClient::IsReconfirmed(const Publication& state) const {
   // A request whose reply was lost may have taken effect, and must not do so twice.
   if (first_sent_revision_ && state.revision != *first_sent_revision_) return true;
   const auto get_fields = [](const Publication& publication) {
-    return std::tuple(publication.version, publication.is_taken_down,
+    return std::tuple(publication.version, publication.is_taken_down, publication.rights,
                       publication.label.value_or(pb::TitleLabel()).SerializeAsString());
   };
   return !baseline_.precondition.empty() && state.revision != baseline_.revision &&
@@ -261,6 +284,21 @@ Result<pb::TitleLabel> PublicationClient::MergeLabel(const Publication& state,
     return MakeSupersededError(title_id_, "changed the name or description of");
   }
   return label;
+}
+
+Result<pb::TitleRights> PublicationClient::MergeRights(const Publication& state,
+                                                       const RightsChange& change) const {
+  const TitleRights rights = change.ApplyTo(state.rights);
+  const auto is_overwritten = [&](auto field) {
+    return state.rights.*field != rights.*field &&
+           (state.rights.*field != baseline_.rights.*field || IsReconfirmed(state) ||
+            IsLaterCommand(state.confirmation.rights_store_revision()));
+  };
+  if (is_overwritten(&TitleRights::available_from) ||
+      is_overwritten(&TitleRights::available_until) || is_overwritten(&TitleRights::territories)) {
+    return MakeSupersededError(title_id_, "set the rights of");
+  }
+  return EncodeRights(rights);
 }
 
 }  // namespace wavelength

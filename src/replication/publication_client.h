@@ -2,6 +2,7 @@
 
 #include <optional>
 
+#include "catalog/title_rights.h"
 #include "net/cluster_client.h"
 #include "protocol/title.pb.h"
 
@@ -20,12 +21,14 @@ struct Publication {
   bool is_durable = false;  // See PublicationClient::VerifyPublication.
   pb::TitleConfirmation confirmation;
   uint64_t store_revision = 0;  // At this read.
+  TitleRights rights;           // A removed title keeps them.
 };
 
-// An absent field keeps its text.
+// A change of what a title has beside its files. An absent field keeps its value.
 struct LabelChange {
   std::optional<std::string> name;
   std::optional<std::string> description;
+  RightsChange rights;
 };
 
 // Invalidates the requests of earlier commands that are still in transit. Each command that may
@@ -36,9 +39,9 @@ Result<std::string> FenceEarlierRequests(ClusterClient& controllers);
 Result<Publication> FetchPublication(ClusterClient& controllers, std::string_view title_id,
                                      std::string_view query = "");
 
-// One change of one title. It fails with kConflict instead of overwriting a version, name or
-// description that another command has set since its baseline, or that a command with a later
-// baseline has confirmed. Every method blocks.
+// One change of one title. It fails with kConflict instead of overwriting a version, name,
+// description or rights that another command has set since its baseline, or that a command with a
+// later baseline has confirmed. Every method blocks.
 class PublicationClient {
  public:
   // `baseline` is the state when the command began, by default the present one.
@@ -55,6 +58,9 @@ class PublicationClient {
   // Keeps earlier commands from changing `version`, unless it is 0, and those texts of `label` that
   // the title has. Returns whether it has all of them. kConflict if it has another version.
   Result<bool> ConfirmPublication(uint64_t version, const LabelChange& label);
+
+  // Fails if the cluster would refuse the rights that result from `change`.
+  Status CheckRights(const RightsChange& change);
 
   // Absent if no controller has loaded the title.
   Result<std::optional<Duration>> FetchDuration();
@@ -85,6 +91,7 @@ class PublicationClient {
   Status CheckVersion(const Publication& state, uint64_t new_version) const;
   Result<pb::TitleLabel> MergeLabel(const Publication& state, const LabelChange& change,
                                     const pb::TitleLabel& default_label) const;
+  Result<pb::TitleRights> MergeRights(const Publication& state, const RightsChange& change) const;
 
   ClusterAccess cluster_;
   std::unique_ptr<ClusterClient> controllers_;

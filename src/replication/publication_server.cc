@@ -4,6 +4,7 @@
 
 #include <boost/algorithm/string.hpp>
 #include <future>
+#include <ranges>
 
 #include "base/number_text.h"
 #include "base/parallel_for.h"
@@ -15,6 +16,7 @@
 #include "replication/message_body.h"
 #include "replication/origin_broadcast.h"
 #include "replication/revocation_backup.h"
+#include "replication/rights_record.h"
 #include "replication/silent_origin_detector.h"
 #include "replication/store_backup.h"
 #include "replication/title_manifest.h"
@@ -60,6 +62,7 @@ void PublicationServer::AddRoutes(HttpRouter& router, ControllerHooks hooks) {
                     {.bearer_token = context_.route_tokens});
   };
   add_route("POST", "/v1/catalog/fence", &PublicationServer::AdvanceFence);
+  add_route("POST", "/v1/catalog/rights-check", &PublicationServer::CheckRights);
   add_route("GET", "/v1/publications/{id}", &PublicationServer::GetPublication);
   add_route("GET", "/v1/publications/{id}/origins", &PublicationServer::GetUploadPlan);
   add_route("PUT", "/v1/publications/{id}", &PublicationServer::PublishVersion);
@@ -125,6 +128,23 @@ Result<HttpResponse> PublicationServer::GetPublication(const ServerRequest& requ
   return MakeMessageResponse(state);
 }
 
+Result<HttpResponse> PublicationServer::CheckRights(const ServerRequest& request) {
+  WL_ASSIGN_OR_RETURN(const auto rights, ParseMessageBody<pb::TitleRights>(request.body));
+  WL_RETURN_IF_ERROR(ValidateRights(rights));
+  return MakeEmptyResponse();
+}
+
+Status PublicationServer::ValidateRights(const pb::TitleRights& rights) const {
+  const auto names = std::views::transform(context_.config.territories, &TerritoryConfig::name);
+  for (const std::string& name : rights.territories()) {
+    if (std::ranges::count(names, name) > 0) continue;
+    return MakeInvalidArgument(
+        "the controller's configuration has no [[territory]] named {}; it has {}", QuoteText(name),
+        names.empty() ? "none" : fmt::to_string(fmt::join(names, ", ")));
+  }
+  return ValidateWindow(DecodeRights(rights));
+}
+
 Result<HttpResponse> PublicationServer::GetUploadPlan(const ServerRequest& request) {
   WL_ASSIGN_OR_RETURN(const OriginRoster roster, ReadRoster());
   pb::UploadPlan plan;
@@ -145,6 +165,7 @@ Result<HttpResponse> PublicationServer::GetUploadPlan(const ServerRequest& reque
 Result<HttpResponse> PublicationServer::PublishVersion(const ServerRequest& request) {
   const std::string& title_id = request.path_parameters[0];
   WL_ASSIGN_OR_RETURN(const auto version, ParseMessageBody<pb::VersionRecord>(request.body));
+  WL_RETURN_IF_ERROR(ValidateRights(version.rights()));
   WL_ASSIGN_OR_RETURN(const OriginRoster roster, ReadRoster());
   WL_ASSIGN_OR_RETURN(const auto title, updater_.LoadVersion(version, roster));
   const uint64_t number = version.manifest().version();
@@ -159,6 +180,7 @@ Result<HttpResponse> PublicationServer::PublishVersion(const ServerRequest& requ
     if (pb::VersionRecord* existing = FindMutableVersion(record, number))
       EraseFailedOrigins(request, *existing);
     SetCurrentVersion(record, version);
+    if (version.has_rights()) SetRights(record, version.rights());
     return {};
   };
   return ChangePublication(request, publish, "Published " + DescribeVersion(version.manifest()));
@@ -262,16 +284,22 @@ Result<HttpResponse> PublicationServer::RecordSource(const ServerRequest& reques
 
 Result<HttpResponse> PublicationServer::ChangeLabel(const ServerRequest& request) {
   const std::string& title_id = request.path_parameters[0];
-  WL_ASSIGN_OR_RETURN(const auto label, ParseMessageBody<pb::TitleLabel>(request.body));
+  WL_ASSIGN_OR_RETURN(const auto update, ParseMessageBody<pb::TitleUpdate>(request.body));
+  WL_RETURN_IF_ERROR(ValidateRights(update.rights()));
   const auto set_label = [&](pb::TitleRecord& record) -> Status {
     pb::VersionRecord* current = FindMutableVersion(record, record.current_version());
     if (!current) return MakeNotPublishedError(title_id);
-    *current->mutable_label() = label;
+    current->mutable_label()->set_name(update.name());
+    current->mutable_label()->set_description(update.description());
+    if (update.has_rights()) SetRights(record, update.rights());
     return {};
   };
   return ChangePublication(
       request, set_label,
-      fmt::format("Renamed title {} to {}", QuoteText(title_id), QuoteText(label.name())));
+      update.has_rights()
+          ? fmt::format("Set the rights of title {} to {{{}}}", QuoteText(title_id),
+                        update.rights().ShortDebugString())
+          : fmt::format("Renamed title {} to {}", QuoteText(title_id), QuoteText(update.name())));
 }
 
 Result<HttpResponse> PublicationServer::RemovePublication(const ServerRequest& request) {

@@ -26,6 +26,7 @@ class PublicationServer {
 
   Result<HttpResponse> AdvanceFence(const ServerRequest& request);
   Result<HttpResponse> GetPublication(const ServerRequest& request);
+  Result<HttpResponse> CheckRights(const ServerRequest& request);
   Result<HttpResponse> GetUploadPlan(const ServerRequest& request);
   Result<HttpResponse> PublishVersion(const ServerRequest& request);
   Result<HttpResponse> ConfirmPublication(const ServerRequest& request);
@@ -38,6 +39,8 @@ class PublicationServer {
   Result<HttpResponse> RestoreTitles(const ServerRequest& request,
                                      const std::filesystem::path& backup_path);
 
+  // Refuses an empty window, and a territory that the configuration lacks.
+  Status ValidateRights(const pb::TitleRights& rights) const;
   Result<OriginRoster> ReadRoster() const;
   // Adds the configured origins to `registered`, and omits the revoked ones.
   OriginRoster SelectTrustedOrigins(const OriginRoster& registered) const;

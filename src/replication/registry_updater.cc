@@ -2,6 +2,7 @@
 
 #include <ranges>
 
+#include "replication/rights_record.h"
 #include "replication/title_manifest.h"
 #include "replication/title_record.h"
 
@@ -87,6 +88,7 @@ void RegistryUpdater::PlaceGeneratedTitles(const std::set<std::string>& drained_
 
 bool RegistryUpdater::ApplyRecord(const pb::TitleRecord& record) {
   registry_.AddSpelling(record.title_id());
+  registry_.SetRights(record.title_id(), DecodeRights(record.rights()));
   {
     const std::scoped_lock lock(view_mutex_);
     taken_down_title_ids_.erase(record.title_id());

@@ -4,6 +4,7 @@
 
 #include "base/number_text.h"
 #include "base/quoted_text.h"
+#include "replication/rights_record.h"
 #include "replication/title_manifest.h"
 #include "replication/title_record.h"
 
@@ -11,8 +12,9 @@ namespace wavelength {
 namespace {
 
 constexpr std::string_view kSignature = "wavelength-backup ";
-// Version 1 has no labels and no revisions, and version 2 no withdrawn titles.
-constexpr int kBackupFormatVersion = 3;
+// Version 1 has no labels and no revisions, version 2 no withdrawn titles, and version 3 no rights.
+constexpr int kBackupFormatVersion = 4;
+constexpr int kVersionWithoutRights = 3;
 
 std::string FormatHeader(int format_version, std::string_view payload) {
   return fmt::format("{}{} {}\n", kSignature, format_version,
@@ -34,7 +36,11 @@ Status ValidateBackup(const pb::StoreBackup& backup) {
 
 std::string EncodeBackupFile(const pb::StoreBackup& backup) {
   const std::string payload = backup.SerializeAsString();
-  return FormatHeader(kBackupFormatVersion, payload) + payload;
+  // Release 0.3.0 refuses a backup if and only if it would ignore rights.
+  const bool has_rights =
+      std::ranges::any_of(backup.titles(), HasRestriction, &pb::VersionRecord::rights) ||
+      std::ranges::any_of(backup.withdrawn_titles(), HasRestriction, &pb::TitleRecord::rights);
+  return FormatHeader(has_rights ? kBackupFormatVersion : kVersionWithoutRights, payload) + payload;
 }
 
 Result<pb::StoreBackup> DecodeBackupFile(std::string_view contents) {
@@ -65,11 +71,14 @@ Result<pb::StoreBackup> ReadBackup(const TitleStore& store) {
     const pb::VersionRecord* current = FindVersion(record, record.current_version());
     if (current && !record.is_taken_down()) {
       // A higher revision than the restored one distinguishes this backup from the lost store's.
-      (*backup.add_titles() = *current).set_revision(record.revision() + IsRestoredRecord(record));
+      pb::VersionRecord& title = *backup.add_titles() = *current;
+      title.set_revision(record.revision() + IsRestoredRecord(record));
+      if (record.has_rights()) *title.mutable_rights() = record.rights();
     } else {
       pb::TitleRecord& withdrawn = *backup.add_withdrawn_titles();
       withdrawn.set_title_id(record.title_id());
       withdrawn.set_revision(record.revision());
+      if (record.has_rights()) SetRights(withdrawn, record.rights());
       if (record.has_restored_revision())
         withdrawn.set_restored_revision(record.restored_revision());
       // The record can lag behind the undo of a takedown.

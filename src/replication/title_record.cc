@@ -57,6 +57,7 @@ void SetCurrentVersion(pb::TitleRecord& record, const pb::VersionRecord& version
   }
   current = version;
   current.clear_revision();
+  current.clear_rights();
   current.mutable_origins()->Assign(origins.begin(), origins.end());
   current.mutable_damaged_origins()->Assign(damaged.begin(), damaged.end());
 }
@@ -97,7 +98,7 @@ void IncrementRestoredRevision(pb::TitleRecord& record) {
 
 uint64_t SumConfirmation(const pb::TitleConfirmation& confirmation) {
   return confirmation.version_store_revision() + confirmation.name_store_revision() +
-         confirmation.description_store_revision();
+         confirmation.description_store_revision() + confirmation.rights_store_revision();
 }
 
 bool IsRestoredRecord(const pb::TitleRecord& record) {

@@ -13,7 +13,7 @@
 // Operations on the record of one title.
 namespace wavelength {
 
-inline constexpr uint32_t kTitleRecordFormatVersion = 2;
+inline constexpr uint32_t kTitleRecordFormatVersion = 3;
 // In bytes. A request to a node may have twice as many by default.
 inline constexpr size_t kLargeRecordSize = 32 * 1024;
 
@@ -31,7 +31,7 @@ const pb::VersionRecord* FindVersion(const pb::TitleRecord& record, uint64_t ver
 pb::VersionRecord* FindMutableVersion(pb::TitleRecord& record, uint64_t version);
 
 // Makes `version` the current one. Its origins have verified every file, and are added to any that
-// the record lists for it.
+// the record lists for it. The record keeps its rights.
 void SetCurrentVersion(pb::TitleRecord& record, const pb::VersionRecord& version);
 
 // The name and description of a retired version are then those of its catalog file.

@@ -10,6 +10,7 @@
 #include "base/random.h"
 #include "protocol/tokens.h"
 #include "replication/abandoned_event_reporter.h"
+#include "replication/rights_record.h"
 #include "replication/title_manifest.h"
 #include "replication/title_record.h"
 
@@ -137,7 +138,7 @@ Status TitleStore::TryUpdateRecords(std::set<std::string>& title_ids,
     modify(record);
     if (record.SerializeAsString() == old_value) continue;
     WL_RETURN_IF_ERROR(CheckRecordFormat(record));  // A restore adopts records from origins.
-    record.set_format_version(kTitleRecordFormatVersion);
+    record.set_format_version(ChooseRecordFormatVersion(record));
     if (record.ByteSizeLong() > kLargeRecordSize) ClearRetiredLabels(record);
     const std::string new_value = record.SerializeAsString();
     total_size += new_value.size();
@@ -230,6 +231,7 @@ Result<bool> TitleStore::AddConfirmation(const std::string& title_id, uint64_t r
     merged.set_name_store_revision(merge_field(&pb::TitleConfirmation::name_store_revision));
     merged.set_description_store_revision(
         merge_field(&pb::TitleConfirmation::description_store_revision));
+    merged.set_rights_store_revision(merge_field(&pb::TitleConfirmation::rights_store_revision));
     return PutWithChangeCount(etcd_, count,
                               {kConfirmationPrefix + title_id, merged.SerializeAsString()});
   }));

@@ -47,6 +47,18 @@ Result<ClusterConfig> ParseModifiedConfig(std::string_view original, std::string
   return ParseClusterConfig(boost::replace_all_copy(kConfigText, original, replacement), "/base");
 }
 
+TEST(ClusterConfigTest, RefusesAnIncompleteTerritory) {
+  for (const auto& [keys, message] :
+       {std::pair("name = 'de'", "needs subnets"),
+        {"name = 'All'\nsubnet_file = 'a'", "reserves that name"},
+        {"name = 'de'\ncountries = ['DE']", "maxmind_file"},
+        {"name = 'de'\nsubnets = ['10.0.0.0/8']\nmaxmind_file = 'a'", "countries"},
+        {"name = 'de'\nsubnets = ['10.1.0.0/8']", "bits set past its prefix length"}}) {
+    const auto config = ParseClusterConfig(kConfigText + "[[territory]]\n" + keys, "/base");
+    EXPECT_THAT(config.error().message, HasSubstr(message));
+  }
+}
+
 TEST(ClusterConfigTest, RefusesSitesThatDifferOnlyInLetterCase) {
   std::string text(kConfigText);
   for (const char* site : {"east", "East"}) {

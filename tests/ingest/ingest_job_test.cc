@@ -50,13 +50,13 @@ TEST_F(IngestJobTest, WarnsOfEachUnknownManifestColumn) {
 
 TEST_F(IngestJobTest, ManifestWithARightsColumnPublishesNothing) {
   RunScript("touch a.mp4 b.mp4");
-  for (const char* name : {"available_from", "Available Until",    "AvailStart",
-                           "territories",    "Teritory",           "EMBARGO",
-                           "Licence end",    "license_start",      "geo",
-                           "geo-block",      "Rights (UK)",        "expires",
-                           "valid_to",       "Start Date",         "end",
-                           "publish_at",     "Release date (UTC)", "published",
-                           "country",        "Allowed Countries",  "not_before",
+  for (const char* name : {"available_to", "Availability",       "AvailStart",
+                           "territory",    "Teritory",           "EMBARGO",
+                           "Licence end",  "license_start",      "geo",
+                           "geo-block",    "Rights (UK)",        "expires",
+                           "valid_to",     "Start Date",         "end",
+                           "publish_at",   "Release date (UTC)", "published",
+                           "country",      "Allowed Countries",  "not_before",
                            "Verfügbar ab"}) {
     WriteFileAtomically(GetPath("list.csv"), fmt::format("file;{}\na.mp4\nb.mp4;2030\n", name))
         .value();

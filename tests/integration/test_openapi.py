@@ -85,6 +85,7 @@ def test_every_operation_matches_its_description(cluster, tmp_path):
         call("get", f"/v1/{name}", 200)
     call("delete", "/v1/settings/{kind}/{target}", 204, **setting)
     call("post", "/v1/catalog/fence", 200)
+    call("post", "/v1/catalog/rights-check", 204)
     call("get", "/v1/publications/{id}", 200, id="trace")
     call("get", "/v1/publications/{id}/origins", 200, id="trace")
     call("put", "/v1/publications/{id}", 400, id="trace")

@@ -42,6 +42,28 @@ TEST(TokensTest, MediaTokenIsValidForOneRelay) {
   }
 }
 
+TEST(TokensTest, MediaTokenSignsItsTerritory) {
+  const Signer signer("secret");
+  const std::string text = SignMediaToken(signer, {7, 8, 9s, "de"}, "relay-0");
+  EXPECT_EQ(VerifyMediaToken(signer, text, "relay-0").value().territory, "de");
+  for (const char* territory : {"", "d", "fr"})
+    EXPECT_FALSE(VerifyMediaToken(signer, text.substr(0, text.size() - 2) + territory, "relay-0"));
+}
+
+TEST(TokensTest, EntitlementTokenSignsItsTitles) {
+  const Signer signer("secret");
+  const std::vector<std::string> title_ids{"film.2", "Été"};
+  const std::string text = SignEntitlementToken(signer, title_ids, "urn:a.b", 100s);
+  EXPECT_EQ(VerifyViewerToken(signer, text)->viewer, "urn:a.b");
+  EXPECT_EQ(VerifyViewerToken(signer, text)->title_ids, title_ids);
+  EXPECT_FALSE(VerifyViewerToken(signer, text.substr(text.find(':') + 1)));
+  for (const auto& corrupt : ListCorruptions(text))
+    EXPECT_FALSE(VerifyViewerToken(signer, corrupt));
+  // A viewer's name cannot pose as a list of titles.
+  EXPECT_EQ(VerifyViewerToken(signer, SignViewerToken(signer, "film:a", 100s))->title_ids,
+            std::nullopt);
+}
+
 TEST(TokensTest, ViewerTokenSignsViewerAndExpiry) {
   const Signer signer("secret");
   const std::string text = SignViewerToken(signer, "a.b@example.org", 100s);

@@ -147,7 +147,7 @@ TEST(CatalogRecoveryTest, ReadsFormatVersion1AndRefusesALaterOne) {
   };
   EXPECT_TRUE(DecodeBackupFile(set_version("1")));
   EXPECT_TRUE(DecodeBackupFile(set_version("2")));
-  EXPECT_THAT(DecodeBackupFile(set_version("4")).error().message, HasSubstr("format version 4"));
+  EXPECT_THAT(DecodeBackupFile(set_version("5")).error().message, HasSubstr("format version 5"));
 
   const TestStore members;
   const EtcdClient etcd(members.GetEndpoints());
@@ -162,11 +162,11 @@ TEST(CatalogRecoveryTest, ReadsFormatVersion1AndRefusesALaterOne) {
   put_record();
   store.UpdateRecord("film", AdvanceRevision).value();
   EXPECT_EQ(store.ReadChanges(std::nullopt)->records.at(0).format_version(), 2);
-  record.set_format_version(3);
+  record.set_format_version(4);
   put_record();
-  EXPECT_THAT(store.ReadChanges(std::nullopt).error().message, HasSubstr("format_version 3"));
+  EXPECT_THAT(store.ReadChanges(std::nullopt).error().message, HasSubstr("format_version 4"));
   EXPECT_THAT(store.UpdateRecord("film", AdvanceRevision).error().message,
-              HasSubstr("format_version 3"));
+              HasSubstr("format_version 4"));
 }
 
 TEST(PublicationLogTest, WritesADeletedFileAgainWithoutANewRecord) {

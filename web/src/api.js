@@ -53,7 +53,7 @@ export function hasReason(error, ...reasons) {
 
 /** @param {unknown} error */
 export function isUnauthorized(error) {
-  return error instanceof ApiError && [401, 403].includes(error.status);
+  return error instanceof ApiError && error.status === 401;
 }
 
 /** @param {unknown} error */

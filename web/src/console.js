@@ -12,7 +12,9 @@ import { getElement, getFragmentParameters, startRouter, takeSessionParameter } 
 import { saveValue } from "./storage.js";
 import { startTitleSearch } from "./title_search.js";
 
-const reloadTitles = startTitleSearch({ view: "title" });
+const reloadTitles = startTitleSearch({ view: "title" }, (url, options) =>
+  fetchAsOperator(url, options ?? {}),
+);
 
 /** The search needs no token, so another request checks it. @param {AbortSignal} signal */
 function showTitleSearch(signal) {

@@ -79,6 +79,15 @@ function summarizeTitle({ id, duration_s: duration, origins, damaged_origins: da
   return `${id} · ${formatDuration(duration)} · on ${replicas.join(", ") || "no origin"}`;
 }
 
+/** Empty for a title without restrictions. @param {Title} title */
+function summarizeRights({ available_from: from, available_until: until, territories }) {
+  return [
+    from && ` · available from ${from}`,
+    until && ` · available until ${until}`,
+    territories && ` · only in ${territories.join(", ")}`,
+  ].join("");
+}
+
 /** @param {AbortSignal} signal */
 export function showTitle(signal) {
   const id = getFragmentParameters().get("title") ?? "";
@@ -106,7 +115,7 @@ export function showTitle(signal) {
     const title = await fetchAsOperator(getTitlePath(id), { signal });
     signal.throwIfAborted();
     getElement("h2", "title-name").textContent = title.name || id;
-    getElement("p", "title-summary").textContent = summarizeTitle(title);
+    getElement("p", "title-summary").textContent = summarizeTitle(title) + summarizeRights(title);
     if (!loadSchedule || title.version !== shownVersion) {
       charts.abort();
       charts = new AbortController();

@@ -23,8 +23,9 @@ function createTitleCard(title, linkParameters) {
 /**
  * Returns the function that loads the list's first page.
  * @param {Record<string, string>} linkParameters Added to the link of each title.
+ * @param {typeof fetchJson} fetchPage With the operator token, the list ignores titles' rights.
  */
-export function startTitleSearch(linkParameters = {}) {
+export function startTitleSearch(linkParameters = {}, fetchPage = fetchJson) {
   const label = "Search titles";
   const input = createElement("input", { type: "search", placeholder: label, ariaLabel: label });
   const summary = createElement("small", { role: "status" });
@@ -42,7 +43,7 @@ export function startTitleSearch(linkParameters = {}) {
     try {
       const url = buildUrl("v1/titles", { q: input.value.trim(), offset, limit: PAGE_SIZE });
       /** @type {TitlePage} */
-      const page = await fetchJson(url, { signal });
+      const page = await fetchPage(url, { signal });
       if (offset === 0) list.replaceChildren();
       const cards = page.titles.map((title) => createTitleCard(title, linkParameters));
       list.append(...cards);

@@ -10,6 +10,9 @@ interface TitleSummary {
   duration_s: number;
   synthetic: boolean;
   loaded?: boolean;
+  available_from?: string;
+  available_until?: string;
+  territories?: string[];
 }
 
 interface TitlePage {

@@ -1,6 +1,13 @@
 // Explains failures and waits to viewers, who do not know the API's terms.
 
-import { ApiError, getErrorMessage, isFault, isTransient, isUnauthorized } from "./api.js";
+import {
+  ApiError,
+  getErrorMessage,
+  hasReason,
+  isFault,
+  isTransient,
+  isUnauthorized,
+} from "./api.js";
 import { formatDuration } from "./format.js";
 
 // Above the startup time on the slowest supported path.
@@ -22,6 +29,10 @@ const MESSAGES_BY_REASON = {
   quota_exceeded: "Too many titles are playing on your connection. Stop one and try again.",
   unknown_title: "This title is not available.",
   title_taken_down: "This title is no longer available.",
+  title_not_yet_available: "This title is not available yet.",
+  title_expired: "The period in which this title may be shown has ended.",
+  outside_territory: "For legal reasons, this title cannot be shown where you are.",
+  not_entitled: "Your account does not include this title.",
   title_damaged: "This title is damaged and cannot be played. Please try again later.",
   position_past_end: "This title has been replaced by a shorter version. Please reload the page.",
   stream_taken_down: "The broadcaster has ended this stream.",
@@ -64,6 +75,9 @@ export function explainSlowConnection(isBelowLowestRendition) {
 
 /** @param {unknown} error */
 export function explainSubtitleError(error) {
+  if (hasReason(error, "title_expired", "outside_territory", "not_entitled")) {
+    return `The subtitles could not be loaded. ${explainError(error)}`;
+  }
   const remedy = isUnauthorized(error) ? "Please sign in again." : "Select them again to retry.";
   return `The subtitles could not be loaded. ${remedy}`;
 }

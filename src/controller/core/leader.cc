@@ -208,6 +208,7 @@ std::shared_ptr<const pb::LogBatch> Leader::HandleAppendResult(const Status& sta
 
 void Leader::Flush(Connectivity connectivity, Instant now, Duration unix_time) {
   AdvanceClock(now);
+  context_.unix_origin = now - unix_time;
   if (now >= next_timer_time_) {
     next_timer_time_ = now + kTimerInterval;
     RunTimers();
@@ -249,7 +250,7 @@ void Leader::RunMaintenance() {
   replanner_.StartRound();
   for (const StreamChange& change : planner.RunMaintenance(ledger_time)) {
     if (change.cause == pb::CAUSE_DEQUEUE || change.cause == pb::CAUSE_QUEUE_TIMEOUT) {
-      call_handler_.SubmitQueueDecision(change);
+      call_handler_.SubmitQueueDecision(title_enforcer_.ReviseQueueDecision(change));
     } else {
       changes_.SubmitChange(change);
     }

@@ -18,8 +18,12 @@ struct LeaderContext {
   Instant ledger_origin;               // The local time at which the ledger time was 0.
   const Duration max_ledger_time_lag;  // See Follower.
   bool has_planned_streams = false;    // This leader has admitted, replanned or queued one.
+  // The local time at which the Unix time was 0, as of the last flush. No node has a session, and
+  // so no play is admitted, before the first one.
+  Instant unix_origin;
 
   LedgerTime ledger_time() const { return now - ledger_origin; }
+  Duration unix_time() const { return now - unix_origin; }
 };
 
 }  // namespace wavelength

@@ -10,7 +10,8 @@ constexpr Duration kRetention = 1h;
 
 void TakedownTable::RecordEnd(StreamId id, pb::ChangeCause cause, LedgerTime now) {
   if (cause != pb::CAUSE_TITLE_TAKEDOWN && cause != pb::CAUSE_STREAM_TAKEDOWN &&
-      cause != pb::CAUSE_TITLE_UNAVAILABLE) {
+      cause != pb::CAUSE_TITLE_UNAVAILABLE && cause != pb::CAUSE_TITLE_EXPIRED &&
+      cause != pb::CAUSE_TITLE_NOT_YET_AVAILABLE) {
     return;
   }
   if (causes_.emplace(id, cause).second) expiries_.emplace_back(now + kRetention, id);
@@ -30,6 +31,12 @@ std::optional<pb::ChangeCause> TakedownTable::FindCause(StreamId id) const {
 Problem MakeTakedownProblem(pb::ChangeCause cause) {
   if (cause == pb::CAUSE_TITLE_TAKEDOWN) {
     return {ProblemReason::kTitleTakenDown, "an operator has taken the title down"};
+  }
+  if (cause == pb::CAUSE_TITLE_EXPIRED) {
+    return {ProblemReason::kTitleExpired, "the title's availability window has ended"};
+  }
+  if (cause == pb::CAUSE_TITLE_NOT_YET_AVAILABLE) {
+    return {ProblemReason::kTitleNotYetAvailable, "an operator has put the title under embargo"};
   }
   if (cause == pb::CAUSE_TITLE_UNAVAILABLE) {
     return {ProblemReason::kUnknownStream,

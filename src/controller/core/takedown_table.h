@@ -10,8 +10,8 @@
 
 namespace wavelength {
 
-// The streams that a takedown or the loss of their title has recently ended, so that their viewers
-// learn the reason.
+// The streams that a takedown, an availability window or the loss of their title has recently
+// ended, so that their viewers learn the reason.
 class TakedownTable {
  public:
   // Does nothing unless `cause` is one of those.

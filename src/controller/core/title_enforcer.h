@@ -1,11 +1,14 @@
 #pragma once
 
+#include <set>
+
 #include "controller/core/calls/call_handler.h"
 
 namespace wavelength {
 
-// Makes a shard's streams, cache fills and pins follow the takedowns and the catalog. A new leader
-// repeats the sweep, which its predecessor may have left incomplete. See journal/takedown.md.
+// Makes a shard's streams, cache fills and pins follow the takedowns, the availability windows and
+// the catalog. A new leader repeats the sweep, which its predecessor may have left incomplete. See
+// journal/takedown.md.
 class TitleEnforcer {
  public:
   TitleEnforcer(LeaderContext& context, LogWriter& log, ChangePipeline& changes,
@@ -16,10 +19,17 @@ class TitleEnforcer {
   void StartSweep(LogWriter::Callback on_durable = nullptr);
   // For a cache fill, which the planner can have started before a sweep and report after it.
   void CheckNewStream(StreamId id) { unchecked_streams_.push_back(id); }
+  // Replaces the admission of a queued play outside its title's window, which the planner can have
+  // made before a sweep reached that play, with its end.
+  StreamChange ReviseQueueDecision(const StreamChange& change);
   void RunTimers();
 
  private:
-  void EndIfTakenDown(StreamId id);
+  // Starts a sweep if a window has changed or ended, and checks the streams whose time is over.
+  void CheckWindows();
+  // Also records the deadline of a stream that outlasts its window.
+  std::optional<pb::ChangeCause> FindEndCause(const StreamEntry& entry);
+  void EndIfForbidden(StreamId id);
   // Checks the stream again after its pending change.
   void AwaitChange(StreamId id);
   // Unpins a removed title, and moves the pin of a replaced one to its current version.
@@ -33,6 +43,11 @@ class TitleEnforcer {
   int64_t awaited_change_count_ = 0;
   std::vector<LogWriter::Callback> sweep_callbacks_;
   Instant next_pin_update_time_;
+  Instant next_window_check_time_;
+  // As of the last CheckWindows.
+  uint64_t rights_change_count_ = 0;
+  Duration checked_unix_time_{};
+  std::set<std::pair<Duration, StreamId>> finish_deadlines_;  // In Unix time.
 };
 
 }  // namespace wavelength

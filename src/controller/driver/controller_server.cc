@@ -17,6 +17,7 @@ struct ControllerInputs {
   NodeCredentials credentials;
   BearerTokens operator_token;
   ViewerTokenKey viewer_token_key;
+  ReloadableTerritoryMap territories;
   EtcdEndpoints store;
   std::unique_ptr<ControllerTitles> titles;
 };
@@ -26,6 +27,7 @@ Result<ControllerInputs> LoadInputs(const ClusterConfig& config, const Controlle
   WL_ASSIGN_OR_RETURN(BearerTokens token, BearerTokens::LoadFile(config.operator_token_file));
   ControllerInputs inputs{std::move(credentials), std::move(token)};
   WL_ASSIGN_OR_RETURN(inputs.viewer_token_key, LoadViewerTokenKey(config));
+  WL_ASSIGN_OR_RETURN(inputs.territories, LoadReloadableTerritoryMap(config));
   WL_ASSIGN_OR_RETURN(inputs.store, LoadEtcdEndpoints(config));
   WL_RETURN_IF_ERROR(CheckStoreIsCurrent(EtcdClient(inputs.store), self.data_directory));
   WL_ASSIGN_OR_RETURN(inputs.titles, ControllerTitles::Start(config, self));
@@ -215,7 +217,8 @@ class RunningController final : public ControllerServer {
                             .self = self_,
                             .operator_token = inputs_.operator_token,
                             .secret = secret_,
-                            .viewer_authorizer = {inputs_.viewer_token_key, events_},
+                            .viewer_authorizer = {inputs_.viewer_token_key, inputs_.territories,
+                                                  inputs_.titles->registry(), events_},
                             .play_policy = PlayPolicy(config_.regions),
                             .metrics = metrics_,
                             .titles = *inputs_.titles,

@@ -43,6 +43,7 @@ Result<std::unique_ptr<RelayServer>> RelayServer::Start(const ClusterConfig& clu
   WL_ASSIGN_OR_RETURN(const RelayConfig* config, FindConfigEntry(cluster.relays, "relay", name));
   CheckOffloadSegmentCount();
   std::unique_ptr<RelayServer> server(new RelayServer(*config, cluster.byte_scale));
+  WL_ASSIGN_OR_RETURN(server->territories_, LoadReloadableTerritoryMap(cluster));
   WL_ASSIGN_OR_RETURN(server->memory_, PoolMemory::Map(server->resources_.allocator().pool_size(),
                                                        config->preallocated_buffer_size));
   WL_RETURN_IF_ERROR(server->CreateNode(cluster, *config));
@@ -127,6 +128,16 @@ Signer RelayServer::GetSigner() const {
   return node_->credentials().cluster_secret.GetSigner(key_path_);
 }
 
+std::optional<HttpResponse> RelayServer::CheckTerritory(const ServerRequest& request,
+                                                        const MediaToken& token) const {
+  if (token.territory.empty() ||
+      territories_->GetValue()->Contains(token.territory, request.peer_ip))
+    return std::nullopt;
+  return MakeProblemResponse(
+      403, "outside_territory",
+      fmt::format("the media token is not valid at the address {}", request.peer_ip));
+}
+
 HttpResponse RelayServer::HandleMediaRequest(ServerRequest& request) {
   const Signer signer = GetSigner();
   const bool is_heartbeat = request.method == "POST";
@@ -147,6 +158,7 @@ HttpResponse RelayServer::HandleMediaRequest(ServerRequest& request) {
     workers_[GetWorkerOfStream(token->stream_id, workers_.size())]->PostHeartbeat(token->stream_id);
     return {.status = 204};
   }
+  if (std::optional<HttpResponse> refusal = CheckTerritory(request, *token)) return *refusal;
   if (std::optional<HttpResponse> failure = EvaluatePreconditions(request)) return *failure;
   MediaRequest media_request = ParseMediaRequest(request, *token, now);
   media_request.age = request.GetAge();

@@ -10,6 +10,7 @@
 #include "relay/driver/heartbeat_verifier.h"
 #include "relay/driver/relay_worker.h"
 #include "relay/driver/retired_key_file.h"
+#include "territory/territory_map.h"
 
 namespace wavelength {
 
@@ -36,11 +37,15 @@ class RelayServer {
   void ServeMedia(ServerRequest& request, const MediaRequest& media_request,
                   HttpHeaders call_fields = {});
   Signer GetSigner() const;
+  // The refusal of a request from outside the territory of its token.
+  std::optional<HttpResponse> CheckTerritory(const ServerRequest& request,
+                                             const MediaToken& token) const;
   void UpdateMetrics(MetricRegistry& metrics);
 
   std::string key_path_;
   RelayResources resources_;
   PoolMemory memory_;
+  ReloadableTerritoryMap territories_;
   HeartbeatVerifier heartbeat_verifier_;
   std::shared_ptr<RetiredKeyFile> retired_keys_;
   std::unique_ptr<DataNode> node_;

@@ -32,11 +32,15 @@ Status CopyPrivateFile(const std::filesystem::path& source,
                              {.sync = false, .mode = 0600});
 }
 
-// Only the hosts that viewers reach get the public certificate and its key.
-Status CopyPublicCertificate(const std::filesystem::path& directory, const ClusterConfig& config,
-                             const std::string& host) {
+// Only the hosts that viewers reach get the public certificate, its key and the territories' files.
+Status CopyViewerFiles(const std::filesystem::path& directory, const ClusterConfig& config,
+                       const std::string& host) {
   if (!HasHost(config.controllers, host) && !HasHost(config.relays, host)) return {};
-  for (const auto& source : {config.tls->public_certificate_file, config.tls->public_key_file}) {
+  std::set sources{config.tls->public_certificate_file, config.tls->public_key_file};
+  for (const TerritoryConfig& territory : config.territories) {
+    sources.insert({territory.subnet_file, territory.maxmind_file});
+  }
+  for (const auto& source : sources) {
     const std::filesystem::path relative_path = source.lexically_normal().lexically_relative(
         std::filesystem::absolute(directory).lexically_normal());
     if (relative_path.empty() || *relative_path.begin() == ".." || !HasFile(source)) continue;
@@ -167,7 +171,7 @@ Status WriteHostDirectories(const std::filesystem::path& directory, const Cluste
     WL_RETURN_IF_ERROR(CopyPrivateFile(directory / kClusterConfigFileName, target));
     WL_RETURN_IF_ERROR(CopyPrivateFile(tls.ca_file, target));
     WL_RETURN_IF_ERROR(WriteHostSecrets(config, host, target));
-    WL_RETURN_IF_ERROR(CopyPublicCertificate(directory, config, host));
+    WL_RETURN_IF_ERROR(CopyViewerFiles(directory, config, host));
     std::vector<std::string> names = ListStoreNames(directory, config, host);
     if (!tls.revocation_file.empty() && std::ranges::count(names, kStorePeerName) > 0) {
       WL_RETURN_IF_ERROR(CopyPrivateFile(tls.revocation_file, target));

@@ -51,6 +51,7 @@ class ScriptedController final : public ControllerEffects {
 
   std::unique_ptr<ControllerCore> core;
   bool is_paused = false;
+  Duration clock_error{};  // Of its Unix time.
   std::map<CallId, StreamReply> replies;
   std::vector<pb::LogRecord> records;  // The durable ones, without those of snapshots.
   std::vector<std::pair<ConnectionId, pb::NodeCommand>> commands;
@@ -100,10 +101,12 @@ class ScriptedShard {
         if (!controller.core || controller.is_paused) continue;
         if (has_quorum) DeliverLogRequests(controller);
         DeliverCommands(controller);
-        controller.core->Flush(now, 0s);
+        controller.core->Flush(now, GetUnixTime() + controller.clock_error);
       }
     }
   }
+
+  Duration GetUnixTime() const { return now - Instant(); }
 
   CallId StartCall(StreamCall call, size_t controller = 0) {
     controllers[controller].core->HandleCall(++last_call_id_, std::move(call), now);

@@ -4,6 +4,7 @@
 #include "controller/core/calls/offset_seek.h"
 #include "controller/core/calls/playback_index.h"
 #include "controller/core/calls/problems.h"
+#include "controller/core/calls/rights_policy.h"
 #include "protocol/api_codec.h"
 #include "protocol/guard_margin.h"
 
@@ -196,6 +197,7 @@ void CallHandler::ExecuteCall(CallId id) {
 }
 
 void CallHandler::ExecuteOnStream(CallId id, const StreamCall& call, StreamEntry& entry) {
+  if (RefuseOutsideScope(id, call, entry)) return;
   const bool awaits_admission =
       call.kind == StreamCallKind::kPlay ||
       (call.kind == StreamCallKind::kGet && entry.revision.cause == pb::CAUSE_DEQUEUE);
@@ -250,6 +252,22 @@ void CallHandler::ExecuteOnStream(CallId id, const StreamCall& call, StreamEntry
   }
 }
 
+bool CallHandler::RefuseOutsideScope(CallId id, const StreamCall& call, const StreamEntry& entry) {
+  if (!RequestsMedia(call)) return false;
+  const std::string& title_id = context_.planner.SummarizeStream(entry.id).title->title->id();
+  std::optional<Problem> problem = CheckViewerScope(
+      title_id, context_.state.titles().FindRights(title_id).get(), call.viewer_scope);
+  if (!problem) return false;
+  if (call.kind != StreamCallKind::kPlay) {
+    pb::Reservation reservation;
+    context_.planner.WriteReservation(entry.id, reservation);
+    reservation.mutable_request()->set_title_id(title_id);
+    LogRefusal(entry.id, reservation.request(), entry.viewer, entry.quota_key, *problem);
+  }
+  RefuseCall(id, std::move(*problem));
+  return true;
+}
+
 void CallHandler::ExecutePlay(CallId id, const StreamCall& call) {
   if (call.forwarding_delay > kMaxPlayForwardingDelay) {
     return RefuseCall(id, MakeDelayedCallProblem(call));
@@ -259,13 +277,16 @@ void CallHandler::ExecutePlay(CallId id, const StreamCall& call) {
   }
   const AdmissionConfig& config = context_.options.admission;
   std::shared_ptr<const PlacedTitle> title = context_.state.titles().FindById(call.title);
-  if (!title && context_.state.titles().HasCurrentVersion(call.title)) {
-    return RefuseCall(id, MakeTitleReloadingProblem(call.title));
-  }
-  if (!title) {
+  if (!title && !context_.state.titles().HasCurrentVersion(call.title)) {
     return RefuseCall(id, {ProblemReason::kUnknownTitle,
                            fmt::format("title \"{}\" is not in the catalog", call.title)});
   }
+  if (auto problem =
+          CheckTitleAccess(call.title, context_.state.titles().FindRights(call.title).get(),
+                           call.viewer_scope, context_.unix_time())) {
+    return RefuseCall(id, std::move(*problem));
+  }
+  if (!title) return RefuseCall(id, MakeTitleReloadingProblem(call.title));
   if (title->origins.empty()) return RefuseCall(id, MakeTitleDamagedProblem(*title));
   if (!context_.nodes.HasRegion(call.region)) {
     return RefuseCall(id, {ProblemReason::kUnknownRegion,

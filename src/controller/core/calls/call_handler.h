@@ -51,6 +51,8 @@ class CallHandler {
   void ExecuteLocate(CallId id, const StreamCall& call, StreamEntry& entry);
   void ContinueFromClient(CallId id, const StreamCall& call, StreamEntry& entry);
 
+  // Refuses a call for media if its sender may not see the stream's title. Returns whether it did.
+  bool RefuseOutsideScope(CallId id, const StreamCall& call, const StreamEntry& entry);
   // Answers a call that needs no change, once no attempt of an earlier call can undo it.
   void ReplyWithoutChange(CallId id);
   // Whether the limit of streams is reached without the parked ones that a play may end.

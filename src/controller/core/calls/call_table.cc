@@ -66,6 +66,15 @@ void CallTable::ReplyWithStream(CallId id) {
   StreamReply reply = DescribeStream(context_, open->call.stream_id);
   reply.is_located =
       CanOmitLocate(context_, *context_.state.FindStream(reply.stream_id), open->call);
+  const std::string& title_id =
+      context_.planner.SummarizeStream(reply.stream_id).title->title->id();
+  if (const auto rights = context_.state.titles().FindRights(title_id)) {
+    // The rights can have changed since the call was checked. Relays then refuse its address.
+    reply.territory = rights->territories.empty()
+                          ? ""
+                          : rights->MatchTerritory(open->call.viewer_scope.territories)
+                                .value_or(rights->territories.front());
+  }
   if (open->call.kind == StreamCallKind::kGet) {
     context_.planner.WriteReservation(reply.stream_id, reply.reservation.emplace());
   }

@@ -2,6 +2,7 @@
 
 #include <boost/json/object.hpp>
 
+#include "controller/core/calls/rights_policy.h"
 #include "controller/driver/api/playback_cookie.h"
 #include "controller/driver/api/stream_service.h"
 #include "protocol/json_text.h"
@@ -45,7 +46,9 @@ bool HasEnded(const ApiReply& reply, const StreamCall& locate) {
   if (!reply.stream.problem) return false;
   const ProblemReason reason = reply.stream.problem->reason;
   return reason == ProblemReason::kUnknownStream ||
-         ((reason == ProblemReason::kTitleTakenDown || reason == ProblemReason::kStalePlayback) &&
+         ((reason == ProblemReason::kTitleTakenDown || reason == ProblemReason::kStalePlayback ||
+           reason == ProblemReason::kTitleExpired ||
+           reason == ProblemReason::kTitleNotYetAvailable) &&
           locate.client_position->offset == 0_B);
 }
 
@@ -98,16 +101,18 @@ class StockPlayerHandler {
     WL_ASSIGN_OR_RETURN(calls.play, DecodeQuery(request, context_.config.byte_scale));
     WL_ASSIGN_OR_RETURN(calls.locate, DecodeLocateCall(request));
     calls.locate.seeks_by_offset = IsMpv(request);
+    service_.DescribeRoute(request, calls.locate);
     // A request past offset 0 cannot become a play, so the region of its address is irrelevant.
     const auto cookie = FindPlaybackCookie(context_.secret.GetSigner(kStreamKeyPath), request);
     if (cookie && calls.locate.client_position->offset > 0_B &&
         GetShardOfStream(cookie->stream_id) < context_.config.GetShardCount()) {
       WL_RETURN_IF_ERROR(context_.viewer_authorizer.AuthorizeViewer(
-          request, context_.shard_router.GetClientIp(request)));
+          request, context_.shard_router.GetClientIp(request), calls.locate.viewer_scope));
       calls.play.stream_id = cookie->stream_id;
       return calls;
     }
     WL_RETURN_IF_ERROR(service_.PreparePlay(request, calls.play));
+    calls.locate.viewer_scope = calls.play.viewer_scope;
     if (IsProbeRequest(request)) calls.play.prober_key = ComputePlayerKey(request);
     return calls;
   }
@@ -132,8 +137,9 @@ class StockPlayerHandler {
       }
       id = claimed.problem ? std::nullopt : std::optional(claimed.stream_id);
     }
+    const ViewerScope scope = calls.locate.viewer_scope;
     if (id && (offset == 0_B || IsProbeRequest(request))) {
-      const bool can_continue = co_await PrepareParkedStream(request, *id, offset);
+      const bool can_continue = co_await PrepareParkedStream(request, *id, offset, scope);
       if (!can_continue) id.reset();
     }
     ApiReply reply;
@@ -148,7 +154,7 @@ class StockPlayerHandler {
       is_playing = false;
       reply = co_await StartPlayback(request, std::move(calls));
     }
-    if (IsMpv(request) && !reply.stream.problem) co_await AddStreamLength(reply);
+    if (IsMpv(request) && !reply.stream.problem) co_await AddStreamLength(reply, scope);
     const bool is_play_refused = reply.stream.problem && is_new;
     HttpResponse response =
         EncodeStreamReply(is_play_refused ? StreamCallKind::kPlay : StreamCallKind::kLocate, reply);
@@ -164,14 +170,18 @@ class StockPlayerHandler {
   }
 
   // A parked stream can be hours old, and has no relay that could answer a probe. Returns false if
-  // it would replay a version that the catalog no longer offers.
-  Task<bool> PrepareParkedStream(ServerRequest& request, StreamId id, Bytes offset) const {
-    StreamCall call{.kind = StreamCallKind::kHeartbeat, .stream_id = id};
+  // it would replay a version that the catalog no longer offers to this viewer.
+  Task<bool> PrepareParkedStream(ServerRequest& request, StreamId id, Bytes offset,
+                                 const ViewerScope& scope) const {
+    StreamCall call{.kind = StreamCallKind::kHeartbeat, .stream_id = id, .viewer_scope = scope};
     const StreamReply stream = (co_await service_.ExecuteCall(call)).stream;
     if (stream.problem || stream.state != pb::STREAM_PARKED) co_return true;
     const TitleRegistry& registry = context_.titles.registry();
     const auto current = registry.FindById(registry.ResolveId(request.path_parameters[0]));
-    if (offset == 0_B && (!current || current->title->version() != stream.title_version)) {
+    if (offset == 0_B &&
+        (!current || current->title->version() != stream.title_version ||
+         CheckTitleAccess(current->title->id(), registry.FindRights(current->title->id()).get(),
+                          scope, ReadUnixTime()))) {
       co_return false;
     }
     call.kind = StreamCallKind::kResume;
@@ -182,8 +192,9 @@ class StockPlayerHandler {
   // A demuxer seeks by a binary search over byte offsets, and first reads the end of the stream.
   // It is told the length without rendition switches, or by the relay a greater one after an
   // upgrade.
-  Task<> AddStreamLength(ApiReply& located) const {
-    const StreamCall get{.kind = StreamCallKind::kGet, .stream_id = located.stream.stream_id};
+  Task<> AddStreamLength(ApiReply& located, const ViewerScope& scope) const {
+    const StreamCall get{
+        .kind = StreamCallKind::kGet, .stream_id = located.stream.stream_id, .viewer_scope = scope};
     const StreamReply stream = (co_await service_.ExecuteCall(get)).stream;
     const auto placed = context_.titles.registry().FindByVersion(stream.title_version);
     if (!placed || !stream.reservation || stream.reservation->splices().empty()) co_return;
@@ -208,7 +219,9 @@ class StockPlayerHandler {
     }
     reply = co_await service_.ExecuteCall(calls.play);
     calls.locate.stream_id = reply.stream.stream_id;
-    const StreamCall long_poll{.kind = StreamCallKind::kGet, .stream_id = reply.stream.stream_id};
+    const StreamCall long_poll{.kind = StreamCallKind::kGet,
+                               .stream_id = reply.stream.stream_id,
+                               .viewer_scope = calls.play.viewer_scope};
     if (!reply.stream.problem && reply.stream.state == pb::STREAM_QUEUED) {
       reply = co_await service_.ExecuteCall(long_poll);
     }

@@ -32,6 +32,7 @@ StreamService::StreamService(const ApiContext& context)
 void StreamService::DescribeRoute(ServerRequest& request, StreamCall& call) const {
   call.round_trip = context_.shard_router.GetClientRoundTrip(request);
   call.caller_ip = context_.shard_router.GetClientIp(request);
+  call.viewer_scope.territories = context_.viewer_authorizer.ListTerritories(call.caller_ip);
   if (!request.relay) return;
   call.asked_relay = request.relay->name();
   if (call.kind != StreamCallKind::kPlay) call.region = request.relay->region();
@@ -41,8 +42,8 @@ Status StreamService::PreparePlay(ServerRequest& request, StreamCall& call) cons
   DescribeRoute(request, call);
   PlayCaller caller{.ip = context_.shard_router.GetClientIp(request),
                     .idempotency_key = std::string(request.headers.Get("Idempotency-Key"))};
-  WL_ASSIGN_OR_RETURN(caller.viewer,
-                      context_.viewer_authorizer.AuthorizeViewer(request, caller.ip));
+  WL_ASSIGN_OR_RETURN(caller.viewer, context_.viewer_authorizer.AuthorizeViewer(request, caller.ip,
+                                                                                call.viewer_scope));
   if (caller.idempotency_key.empty()) {
     caller.idempotency_key = GenerateSecret();
     request.headers.Remove("Idempotency-Key");
@@ -87,7 +88,8 @@ Task<ApiReply> StreamService::ExecuteCall(StreamCall call) const {
 }
 
 std::string StreamService::SignRelayUrl(const StreamReply& stream, uint64_t generation) const {
-  const MediaToken token{stream.stream_id, generation, stream.ledger_time + kMediaTokenLifetime};
+  const MediaToken token{stream.stream_id, generation, stream.ledger_time + kMediaTokenLifetime,
+                         generation == 0 ? "" : stream.territory};
   const Signer signer =
       context_.secret.GetSigner(FormatRelayKeyPath(context_.self.shard, stream.relay));
   return fmt::format("{}{}{}", stream.relay_url, kRelayMediaPath,
@@ -99,6 +101,7 @@ Task<ApiReply> StreamService::LocateMedia(ServerRequest& request, StreamCall cal
   ApiReply reply;
   if (IsProbeRequest(request)) {
     call.kind = StreamCallKind::kHeartbeat;
+    call.is_probe = true;
     reply = co_await ExecuteCall(call);
     const uint32_t index = reply.stream.playback_index;
     if (!reply.stream.problem && !NamesPlayback(call.playback_index.value_or(index), index)) {

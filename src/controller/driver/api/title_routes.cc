@@ -3,6 +3,7 @@
 #include "base/number_text.h"
 #include "base/quoted_text.h"
 #include "controller/core/calls/problems.h"
+#include "controller/core/calls/rights_policy.h"
 #include "controller/core/takedown_table.h"
 #include "controller/driver/api/api_context.h"
 #include "media/audio_track.h"
@@ -46,15 +47,39 @@ class RegistryWaiter {
   Instant wait_start_ = Instant::min();
 };
 
-json::object SummarizeTitle(const PlacedTitle& placed) {
+bool IsFromOperator(const ApiContext& context, const ServerRequest& request) {
+  return context.operator_token.AcceptsToken(GetBearerToken(request));
+}
+
+ViewerScope LocateViewer(const ApiContext& context, const ServerRequest& request) {
+  return {context.viewer_authorizer.ListTerritories(request.peer_ip)};
+}
+
+std::optional<Problem> CheckRights(const ApiContext& context, const std::string& title_id,
+                                   const ViewerScope& scope) {
+  return CheckTitleAccess(title_id, context.titles.registry().FindRights(title_id).get(), scope,
+                          ReadUnixTime());
+}
+
+void AddRights(const TitleRights& rights, json::object& title) {
+  if (rights.available_from) title["available_from"] = FormatWindowBound(*rights.available_from);
+  if (rights.available_until) title["available_until"] = FormatWindowBound(*rights.available_until);
+  if (!rights.territories.empty()) title["territories"] = json::value_from(rights.territories);
+}
+
+json::object SummarizeTitle(const ApiContext& context, const PlacedTitle& placed) {
   const Title& title = *placed.title;
-  return {{"id", title.id()},
-          {"version", FormatHexWord(title.version())},
-          {"name", placed.name()},
-          {"description", placed.description()},
-          {"duration_s", ToSeconds(title.duration())},
-          {"synthetic", placed.is_loaded ? title.is_synthetic() : !placed.has_media_files},
-          {"loaded", placed.is_loaded}};
+  json::object summary{
+      {"id", title.id()},
+      {"version", FormatHexWord(title.version())},
+      {"name", placed.name()},
+      {"description", placed.description()},
+      {"duration_s", ToSeconds(title.duration())},
+      {"synthetic", placed.is_loaded ? title.is_synthetic() : !placed.has_media_files},
+      {"loaded", placed.is_loaded}};
+  if (const auto rights = context.titles.registry().FindRights(title.id()))
+    AddRights(*rights, summary);
+  return summary;
 }
 
 json::object DescribeCurvePoint(const StoredSchedule& schedule) {
@@ -75,18 +100,25 @@ Result<HttpResponse> ListTitles(const ApiContext& context, const ServerRequest& 
   query.offset = offset.value_or(query.offset);
   query.limit = limit.value_or(query.limit);
   query.excluded_ids = context.settings.ListTargets(pb::OperatorRecord::TAKE_DOWN_TITLE);
+  if (!IsFromOperator(context, request)) {
+    query.accepts_rights = [scope = LocateViewer(context, request),
+                            unix_time = ReadUnixTime()](const TitleRights& rights) {
+      return IsListed(rights, scope, unix_time);
+    };
+  }
   const TitlePage page = context.titles.registry().ListTitles(query);
   json::array titles;
-  for (const auto& placed : page.titles) titles.push_back(SummarizeTitle(*placed));
+  for (const auto& placed : page.titles) titles.push_back(SummarizeTitle(context, *placed));
   json::object body{{"titles", std::move(titles)}, {"total_count", page.total_count}};
   const size_t next_offset = query.offset + page.titles.size();
   if (next_offset < page.total_count) body["next_offset"] = next_offset;
   return MakeJsonResponse(body);
 }
 
-Result<HttpResponse> GetTitle(const ServerRequest&, const PlacedTitle& placed) {
+Result<HttpResponse> GetTitle(const ApiContext& context, const ServerRequest&,
+                              const PlacedTitle& placed) {
   const Title& title = *placed.title;
-  json::object body = SummarizeTitle(placed);
+  json::object body = SummarizeTitle(context, placed);
   body["content_hash"] = FormatHexWord(title.metadata().content_hash);
   body["frame_count"] = title.frame_count();
   body["audio_languages"] = json::value_from(title.metadata().audio_languages);
@@ -139,7 +171,12 @@ Result<HttpResponse> GetSchedule(const ServerRequest& request, const PlacedTitle
 
 Result<HttpResponse> GetSubtitles(const ApiContext& context, const ServerRequest& request,
                                   const PlacedTitle& placed) {
-  WL_RETURN_IF_ERROR(context.viewer_authorizer.AuthorizeViewer(request, request.peer_ip));
+  if (!IsFromOperator(context, request)) {
+    ViewerScope scope = LocateViewer(context, request);
+    WL_RETURN_IF_ERROR(context.viewer_authorizer.AuthorizeViewer(request, request.peer_ip, scope));
+    if (const auto problem = CheckRights(context, placed.title->id(), scope))
+      return EncodeProblem(*problem);
+  }
   const std::string& name = request.path_parameters[1];
   const std::vector<std::string>& languages = placed.title->metadata().subtitle_languages;
   if (std::ranges::find(languages, name, GetSubtitleFileName) == languages.end()) {
@@ -175,13 +212,16 @@ void AddTitleRoutes(HttpRouter& router, const ApiContext& context) {
                              respond](const ServerRequest& request) -> Result<HttpResponse> {
       const std::string id = titles.registry().ResolveId(request.path_parameters[0]);
       // `ingest` reads a title that it replaces.
-      if (context.settings.HasSetting(pb::OperatorRecord::TAKE_DOWN_TITLE, id) &&
-          !context.operator_token.AcceptsToken(GetBearerToken(request))) {
+      const bool is_operator = IsFromOperator(context, request);
+      if (context.settings.HasSetting(pb::OperatorRecord::TAKE_DOWN_TITLE, id) && !is_operator) {
         return EncodeProblem(MakeTakedownProblem(pb::CAUSE_TITLE_TAKEDOWN));
       }
       const bool is_current = ReadClock() < titles.GetRegistryExpiry();
-      if (const auto placed = FindTitle(titles.registry(), id, request))
-        return respond(request, *placed);
+      if (const auto placed = FindTitle(titles.registry(), id, request)) {
+        const std::optional<Problem> problem =
+            is_operator ? std::nullopt : CheckRights(context, id, LocateViewer(context, request));
+        return problem ? EncodeProblem(*problem) : respond(request, *placed);
+      }
       WL_RETURN_IF_ERROR(titles.CheckReady());
       if (!FindQueryParameter(request.target, "version") && titles.registry().HasCurrentVersion(id))
         return EncodeProblem(MakeTitleReloadingProblem(id));
@@ -195,7 +235,7 @@ void AddTitleRoutes(HttpRouter& router, const ApiContext& context) {
     };
     add_route(pattern, find_title);
   };
-  add_title_route("/v1/titles/{id}", GetTitle);
+  add_title_route("/v1/titles/{id}", std::bind_front(GetTitle, std::cref(context)));
   add_title_route("/v1/titles/{id}/schedule", GetSchedule);
   add_title_route("/v1/titles/{id}/subtitles/{file}",
                   std::bind_front(GetSubtitles, std::cref(context)));

@@ -13,8 +13,9 @@ Result<ViewerTokenKey> LoadViewerTokenKey(const ClusterConfig& config) {
       });
 }
 
-Result<std::optional<std::string>> ViewerAuthorizer::AuthorizeViewer(
-    const HttpRequest& request, const std::string& client_ip) const {
+Result<std::optional<std::string>> ViewerAuthorizer::AuthorizeViewer(const HttpRequest& request,
+                                                                     const std::string& client_ip,
+                                                                     ViewerScope& scope) const {
   if (!key_) return std::nullopt;
   const std::string text =
       FindQueryParameter(request.target, "token").value_or(std::string(GetBearerToken(request)));
@@ -24,10 +25,16 @@ Result<std::optional<std::string>> ViewerAuthorizer::AuthorizeViewer(
     return token.error();
   }
   const auto now = std::chrono::floor<std::chrono::seconds>(ReadUnixTime());
-  if (token->expiry > now) return std::move(token->viewer);
-  events_.ReportTokenRefusal("viewer", "expired", client_ip, token->viewer);
-  return MakeError(ErrorCode::kPermissionDenied, "the viewer token expired {} s ago",
-                   (now - token->expiry).count());
+  if (token->expiry <= now) {
+    events_.ReportTokenRefusal("viewer", "expired", client_ip, token->viewer);
+    return MakeError(ErrorCode::kPermissionDenied, "the viewer token expired {} s ago",
+                     (now - token->expiry).count());
+  }
+  scope.title_ids = std::move(token->title_ids);
+  if (scope.title_ids) {
+    for (std::string& id : *scope.title_ids) id = titles_.ResolveId(std::move(id));
+  }
+  return std::move(token->viewer);
 }
 
 }  // namespace wavelength

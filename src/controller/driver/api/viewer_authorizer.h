@@ -1,8 +1,11 @@
 #pragma once
 
+#include "catalog/title_registry.h"
 #include "controller/driver/audit/event_reporter.h"
 #include "net/reloadable.h"
+#include "protocol/stream_api.h"
 #include "protocol/tokens.h"
+#include "territory/territory_map.h"
 
 namespace wavelength {
 
@@ -11,18 +14,28 @@ using ViewerTokenKey = std::shared_ptr<const Reloadable<Signer>>;
 // Null if the configuration requires no viewer tokens.
 Result<ViewerTokenKey> LoadViewerTokenKey(const ClusterConfig& config);
 
-// Checks the viewer token of a request, and reports a refusal. Thread-safe.
+// Finds what a request's address and viewer token permit, and reports a refused token. Thread-safe.
 class ViewerAuthorizer {
  public:
-  ViewerAuthorizer(ViewerTokenKey key, EventReporter& events)
-      : key_(std::move(key)), events_(events) {}
+  ViewerAuthorizer(ViewerTokenKey key, ReloadableTerritoryMap territories,
+                   const TitleRegistry& titles, EventReporter& events)
+      : key_(std::move(key)),
+        territories_(std::move(territories)),
+        titles_(titles),
+        events_(events) {}
 
-  // Returns the token's viewer, or nothing if tokens are not required.
+  std::vector<std::string> ListTerritories(std::string_view client_ip) const {
+    return territories_->GetValue()->ListTerritories(client_ip);
+  }
+  // Returns the token's viewer, or nothing if tokens are not required. Sets scope.title_ids.
   Result<std::optional<std::string>> AuthorizeViewer(const HttpRequest& request,
-                                                     const std::string& client_ip) const;
+                                                     const std::string& client_ip,
+                                                     ViewerScope& scope) const;
 
  private:
   ViewerTokenKey key_;
+  ReloadableTerritoryMap territories_;
+  const TitleRegistry& titles_;
   EventReporter& events_;
 };
 

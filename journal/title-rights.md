@@ -1,0 +1,59 @@
+# Title rights
+
+## Problem
+
+A broadcaster may show most titles only within a window and a territory. In 0.3.0, a manifest with `available_from` in 2030 was published at once, `?region=` passed the only address
+check, and a viewer token named no title. An embargo through `takedown` left the title public from its ingest until that command, and prevented `pin`.
+
+## Where rights are stored
+
+| Option | Verdict |
+|---|---|
+| The catalog file | Rejected: the version is a hash of that file, so a new window would need an upload, and would cool every cache |
+| An operator setting in each shard's log, like a takedown | Rejected: not atomic with the publication, and 60,000 settings would enter every snapshot |
+| Each `VersionRecord`, like a label | Rejected: `?version=` and running streams would keep the rights of a replaced version |
+| **The `TitleRecord`** | One transaction with the version; origins' publication logs and `restore` carry it |
+
+The registry keeps rights by ID and not in `PlacedTitle`, because streams hold a `PlacedTitle` from their admission, and a title whose new version is not loaded plays its former one.
+
+A record has format version 3 only while it has a restriction. Raising every record would have made any ingest prevent a return to 0.3.0. The first version erased the field when the last
+restriction was lifted. `restore` then could not tell that record from one that an `ingest` had created after the loss of the store, without knowing the rights. The field now stays, and is empty.
+
+A change returns once each leader has it. The first version missed that: a controller compared only the version and the label, so it confirmed a change of rights up to 250 ms before it had it.
+
+## Where they are checked
+
+`controller/core/calls/rights_policy` has the rules. The leader's core applies them, because every play passes it whatever its URL, it logs refusals, and only it sees a queued play's admission. The driver
+only translates the address and the token into a `ViewerScope`. An empty scope is in no territory, so a new route that forgets it fails closed.
+
+A check at the play alone was not enough. The stream ID, the cookie and the signed media URL are bearer credentials, which a viewer inside can pass abroad. A HEAD of `media_url` is executed as a heartbeat, and also returns a
+signed URL.
+
+| Option for the signed URL | Verdict |
+|---|---|
+| Bind it to the caller's address | Rejected: a dual-stack viewer can reach the controller by IPv6 and the relay by IPv4, and a carrier's NAT has pools |
+| Put the territories into the stream's plan | Rejected: a change of rights would need a new plan for each stream |
+| **Sign one territory's name into the token** | At most 63 more bytes. Relays need the territory files |
+
+## After the window
+
+| Option | Verdict |
+|---|---|
+| End every stream with the window | Cuts the last viewers off |
+| No limit | Seeks would keep the title for as long as its viewer sends heartbeats |
+| Refuse backward seeks | A viewer who missed a sentence would get an error, and stock players' seeks are byte ranges that look like reconnects |
+| **A deadline: the end plus twice the duration** | It needs no state in the stream, so a new leader derives the same one |
+
+The leader sweeps its streams only if rights have changed or a window has ended, at most once a second. A queued play can be admitted between two sweeps, so that decision is checked too.
+
+## MaxMind databases
+
+A lookup for each request would keep the file mapped. An updater that overwrites it in place then crashes the node, and damage appears only when a viewer hits it. The node instead visits every network once, through
+libmaxminddb's lookups, and keeps sorted ranges. That also finds a country code that no network has, such as `UK`.
+
+## Not done
+
+- The whole-cluster simulation has no addresses or windows. `tests/controller/core/rights_test.cc` runs the real cores on a virtual clock, with takeovers, clock errors and queues.
+- No commercial database was available, so the tests write their own.
+- A `publication` event does not show the rights. The controller's log does, for a change without a file.
+- Daily hours for youth protection, and titles that need an entitlement even with an unrestricted token.

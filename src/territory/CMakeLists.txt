@@ -1,0 +1,1 @@
+wavelength_add_module(territory MODULES base net LIBRARIES PkgConfig::maxminddb)
