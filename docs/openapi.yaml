@@ -222,6 +222,10 @@ paths:
                   relays:
                     type: array
                     items: {properties: {name: {type: string}, url: {type: string}}}
+                  fallback_relays:
+                    description: Those of the region's fallback regions, if it has any
+                    type: array
+                    items: {properties: {name: {type: string}, url: {type: string}}}
         default: {$ref: "#/components/responses/Problem"}
   /v1/leader:
     get:

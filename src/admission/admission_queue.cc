@@ -125,7 +125,8 @@ AdmissionQueue::QueueKey AdmissionQueue::ChooseQueue(const PlannedStream& stream
   if (link ? shortage.exceeds_empty_resource : HasRelaysForAdmission(region)) {
     return {QueueKind::kRecovery, region.index, {}, stream.title_version()};
   }
-  if (!link || std::ranges::binary_search(region.relays, link->node))
+  // A queue for a fallback's relay would hold back the plays of that relay's own region.
+  if (!link || ledger_.topology().FindRegionOfRelay(link->node) != nullptr)
     return {QueueKind::kRegion, region.index};
   return {QueueKind::kLink, 0, *link};
 }

@@ -8,6 +8,7 @@
 #include "admission/cache/window_policy.h"
 #include "admission/ledger/resource_usage.h"
 #include "admission/logged_load.h"
+#include "admission/placement/region_choice.h"
 #include "admission/placement/start_burst.h"
 #include "admission/placement/waiter_claims.h"
 #include "admission/replanning/batch_replanner.h"
@@ -486,7 +487,7 @@ void Planner::PrefetchStreams(std::span<const StreamId> ids) const {
 bool Planner::IsRegionServed(std::string_view region) const {
   const auto& regions = components_->ledger.topology().regions();
   const auto entry = regions.find(std::string(region));
-  return entry != regions.end() && entry->second.up_relay_count > 0;
+  return entry != regions.end() && CanServeRegion(entry->second);
 }
 
 StreamSummary Planner::SummarizeStream(StreamId id) const {

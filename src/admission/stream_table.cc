@@ -231,6 +231,8 @@ Reservation StreamTable::ExchangeReservation(StreamTableEntry& entry, Reservatio
   entry.is_cached = stream.reservation.is_cached();
   entry.is_cache_fill = stream.reservation.is_cache_fill();
   entry.uses_origin = stream.reservation.uses_origin();
+  entry.is_guest =
+      entry.has_path && ledger_.topology().FindRegionOfRelay(entry.path.relay) != stream.region;
   const auto index = static_cast<uint32_t>(&entry - entries_.data());
   entries_by_relay_.SetNode(index, entry.has_path ? entry.path.relay : kNoNode);
   entries_by_origin_.SetNode(index,

@@ -33,6 +33,7 @@ struct StreamTableEntry {
   bool is_cached = false;
   bool is_cache_fill = false;
   bool uses_origin = false;
+  bool is_guest = false;  // Its relay is in another region.
   bool is_pending = false;
   // The earliest times of the next background attempts.
   LedgerTime next_repair_time{};

@@ -44,6 +44,10 @@ void Topology::SetNode(NodeIndex index, const NodeDescription& description) {
 void Topology::SummarizeRelays(Region& region) const {
   region.up_relay_count =
       std::ranges::count_if(region.relays, [this](NodeIndex relay) { return IsUp(relay); });
+  const auto first_up = std::ranges::find_if(region.relays, std::bind_front(&Topology::IsUp, this));
+  region.spans_failure_domains = std::any_of(first_up, region.relays.end(), [&](NodeIndex relay) {
+    return IsUp(relay) && !ShareFailureDomain(*first_up, relay);
+  });
   region.active_relay_count =
       std::ranges::count_if(region.relays, [this](NodeIndex relay) { return KeepsStreams(relay); });
   region.existing_relay_count = std::ranges::count_if(

@@ -22,6 +22,7 @@ struct Region {
   ptrdiff_t up_relay_count = 0;
   ptrdiff_t active_relay_count = 0;      // Neither down nor draining.
   size_t existing_relay_count = 0;       // Without the removed ones.
+  bool spans_failure_domains = false;    // With the relays that are up.
   std::vector<const Region*> fallbacks;  // In order of preference.
 };
 

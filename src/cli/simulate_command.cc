@@ -78,6 +78,7 @@ CommandAction ConfigureSimulate(CLI::App& command) {
   const std::map<std::string, FaultProfile> profiles{{"none", FaultProfile::kNone},
                                                      {"single", FaultProfile::kSingle},
                                                      {"overlapping", FaultProfile::kOverlapping},
+                                                     {"correlated", FaultProfile::kCorrelated},
                                                      {"starvation", FaultProfile::kStarvation}};
   CLI::Option* scenario =
       command.add_option("SCENARIO", arguments->scenario_file,

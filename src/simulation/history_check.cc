@@ -57,9 +57,6 @@ void CheckTargets(const Scenario& scenario, const HistoryReport& report, Simulat
       world.ReportViolation(fmt::format("{} is {:.3f}", name, ToSeconds(duration)));
   };
   if (SupportsTimeBounds(scenario.network)) {
-    if (report.suspended_count > 0) {
-      world.ReportViolation(fmt::format("{} streams were suspended", report.suspended_count));
-    }
     check_duration(fmt::format("max_failover_s (stream {:016x})", report.slowest_failover_stream),
                    report.max_failover, GetFailoverTarget(scenario));
     check_duration("max_measured_overcommit_s", report.max_measured_overcommit, 2s);
@@ -94,6 +91,10 @@ HistoryReport CheckRecordedHistory(const SimulationPlan& plan, History history,
   HistoryReport report = CheckHistory(std::move(history));
   for (std::string& description : report.violations.ListDescriptions(ListExcusedKinds(plan))) {
     world.violations.push_back(std::move(description));
+  }
+  if ((plan.checks_targets || plan.forbids_suspensions) &&
+      SupportsTimeBounds(plan.scenario.network) && report.suspended_count > 0) {
+    world.ReportViolation(fmt::format("{} streams were suspended", report.suspended_count));
   }
   if (plan.checks_targets) CheckTargets(plan.scenario, report, world);
   return report;

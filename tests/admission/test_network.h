@@ -27,6 +27,7 @@ struct TestNetworkOptions {
   Rate relay_ingress = 10_Gbps;
   Rate relay_egress = 10_Gbps;
   Bytes relay_buffer = 1_GiB;
+  NodeIndex relays_per_failure_domain = 1;
 };
 
 // A planner with a controller's duties done at once, and with relays that follow their plans
@@ -42,11 +43,13 @@ class TestNetwork {
                        .egress = {options.origin_egress, options.origin_egress}});
     }
     for (NodeIndex i = 0; i < options.relay_count; ++i) {
-      nodes.push_back({.name = fmt::format("relay-{}", i),
-                       .region = fmt::format("region-{}", i % options.region_count),
-                       .buffer_size = options.relay_buffer,
-                       .egress = {options.relay_egress, options.relay_egress},
-                       .ingress = {options.relay_ingress, options.relay_ingress}});
+      nodes.push_back(
+          {.name = fmt::format("relay-{}", i),
+           .region = fmt::format("region-{}", i % options.region_count),
+           .buffer_size = options.relay_buffer,
+           .egress = {options.relay_egress, options.relay_egress},
+           .ingress = {options.relay_ingress, options.relay_ingress},
+           .failure_domain = fmt::format("rack-{}", i / options.relays_per_failure_domain)});
     }
     for (NodeIndex i = 0; i < nodes.size(); ++i) planner.SetNode(i, nodes[i], now);
     for (const auto& title : catalog) {

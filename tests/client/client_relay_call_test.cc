@@ -14,7 +14,7 @@ RelayList MakeRelayList(int relay_count) {
   for (int index = 0; index < relay_count; ++index) {
     urls[index] = fmt::format("https://relay-{}", index);
   }
-  return std::make_shared<const std::vector<std::string>>(std::move(urls));
+  return std::make_shared<const RelayUrls>(RelayUrls{.own = std::move(urls)});
 }
 
 class ClientRelayCallTest : public ClientCoreTest {
@@ -74,6 +74,41 @@ TEST(OrderServersTest, TriesTheOnlyRelayLastAfterItHasFailed) {
                            {.stream_relay_url = "https://relay-0", .is_stream_relay_suspect = true},
                            random),
               ElementsAre(CallServer(), CallServer{"https://relay-0"}));
+}
+
+TEST(OrderServersTest, UsesAFallbackRelayOnlyAfterAFailureOrWithoutOwnRelays) {
+  RelayUrls urls = *MakeRelayList(4);
+  urls.fallback = {"https://fallback"};
+  ServerDirectory directory{.relays = std::make_shared<const RelayUrls>(urls)};
+  Random random(1);
+  CallRoute route{.stream_relay_url = "https://relay-0", .backup_relay_url = "https://relay-1"};
+  const CallServer relay{route.stream_relay_url};
+  const CallServer backup{route.backup_relay_url};
+  const CallServer fallback{urls.fallback.front()};
+  EXPECT_THAT(OrderServers(directory, {}, random), testing::Not(testing::Contains(fallback)));
+  route.is_stream_relay_suspect = true;
+  EXPECT_THAT(OrderServers(directory, route, random),
+              ElementsAre(backup, fallback, CallServer(), relay));
+  urls.own.clear();
+  directory.relays = std::make_shared<const RelayUrls>(urls);
+  EXPECT_THAT(OrderServers(directory, {}, random), ElementsAre(fallback, CallServer()));
+}
+
+TEST_F(ClientRelayCallTest, AFailoverCallsAControllerPromptlyIfItReachesNoRelay) {
+  StartRelayPlayback();
+  has_reached_relay = false;
+  core.HandleMediaFailure(MediaFailure::kConnectionLost, now);
+  const Instant failure_time = now;
+  while (GetLastAttempt().server.is_relay()) AdvanceToNextCall();
+  EXPECT_EQ(now - failure_time, 2 * 150ms);
+}
+
+TEST_F(ClientRelayCallTest, AFailoverWaitsForTheQueueOfARelayThatItHasReached) {
+  StartRelayPlayback();
+  core.HandleMediaFailure(MediaFailure::kConnectionLost, now);
+  const Instant failure_time = now;
+  while (GetLastAttempt().server.is_relay()) AdvanceToNextCall();
+  EXPECT_EQ(now - failure_time, 2 * 150ms + 1s);
 }
 
 TEST_F(ClientRelayCallTest, SendsEveryCallOfAStreamToItsRelay) {

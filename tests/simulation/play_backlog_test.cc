@@ -117,6 +117,7 @@ class BacklogModel {
         model_.admission_times.push_back(model_.clock.now());
       }
     }
+    bool HasReachedRelay() const override { return true; }
     void RefreshRelayList(const CallServer&) override {}
     void PreconnectToRelay(const std::string&) override {}
     void OpenMedia(const StreamReply&, Bytes) override {}
@@ -139,7 +140,7 @@ class BacklogModel {
       urls[index] = std::to_string(index);
       relays.emplace_back(*this);
     }
-    relay_urls = std::make_shared<const std::vector<std::string>>(std::move(urls));
+    relay_urls = std::make_shared<const RelayUrls>(RelayUrls{.own = std::move(urls)});
     for (int index = 0; index < kViewerCount; ++index) {
       clock.ScheduleAt(Duration(1s) * index / kViewerCount,
                        [this, index] { viewers.emplace_back(*this, index); });

@@ -235,14 +235,13 @@ NodeList CacheIndex::ListRelaysWithCopy(uint64_t title_version, const Region& re
   return relays;
 }
 
-NodeList CacheIndex::ListRelaysWithCopy(const PlannedStream& stream,
-                                        const Reservation& reservation) const {
+NodeList CacheIndex::ListRelaysWithCopy(const PlannedStream& stream, const Reservation& reservation,
+                                        const Region& region) const {
   NodeList relays;
   for (const auto& [cohort, copies] : GetCopies(stream.title_version())) {
     if (!IsInCohort(stream, reservation, cohort, ledger_.now())) continue;
     NodeList merged;
-    std::ranges::set_union(relays,
-                           ListRelaysWithCopy(stream.title_version(), *stream.region, cohort),
+    std::ranges::set_union(relays, ListRelaysWithCopy(stream.title_version(), region, cohort),
                            std::back_inserter(merged));
     relays = std::move(merged);
   }

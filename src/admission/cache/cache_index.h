@@ -59,7 +59,8 @@ class CacheIndex {
   NodeList ListRelaysWithCopy(uint64_t title_version, const Region& region,
                               Cohort cohort = {}) const;
   // The same for every cohort that `reservation` is in.
-  NodeList ListRelaysWithCopy(const PlannedStream& stream, const Reservation& reservation) const;
+  NodeList ListRelaysWithCopy(const PlannedStream& stream, const Reservation& reservation,
+                              const Region& region) const;
   Bytes GetCachedSize(NodeIndex relay) const;
 
   // The fill of reservation.rendition() on `relay`, if one copy there supplies every unsent byte in

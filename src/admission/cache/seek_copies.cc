@@ -49,8 +49,8 @@ bool ShouldMoveToCachingRelay(Ledger& ledger, const CacheIndex& cache,
     return cache.FindUsableFill(stream, stream.reservation, relay) != nullptr;
   };
   return !stream.is_stock_player && !can_supply(entry.path.relay) &&
-         std::ranges::count_if(cache.ListRelaysWithCopy(stream, stream.reservation), can_supply) >=
-             2;
+         std::ranges::count_if(cache.ListRelaysWithCopy(stream, stream.reservation, *stream.region),
+                               can_supply) >= 2;
 }
 
 SeekCopies::SeekCopies(Ledger& ledger, StreamTable& streams, const PlacedTitle& title,

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "admission/placement/capacity_check.h"
+#include "admission/placement/region_choice.h"
 
 namespace wavelength {
 namespace {
@@ -53,10 +54,15 @@ class TopNodes {
   std::vector<std::pair<double, NodeIndex>> nodes_;
 };
 
+bool CanSupplyBackup(const CacheIndex& cache, const PlannedStream& stream, const Reservation& draft,
+                     NodeIndex relay) {
+  return !draft.is_cached() || cache.FindCohortFill(stream, draft, relay) != nullptr;
+}
+
 }  // namespace
 
 bool HasUpRelay(const Topology& topology, const PlannedStream& stream) {
-  if (stream.region->up_relay_count > 0) return true;
+  if (CanServeRegion(*stream.region)) return true;
   // These two may have moved to another region.
   const StreamPath& path = stream.reservation.path;
   return stream.reservation.has_path() &&
@@ -97,6 +103,12 @@ double NodeRanker::ScoreResource(LedgerResource& resource) {
 
 bool NodeRanker::IsEligible(std::optional<NodeIndex> node) {
   return node && node != rules_.avoided_node && topology_.IsUp(*node);
+}
+
+bool NodeRanker::IsEligibleRelay(NodeIndex relay) {
+  return IsEligible(relay) && (rules_.priority >= Priority::kUrgent ||
+                               &region_ == &GetPresentRegion(topology_, stream_) ||
+                               HasCapacityForEntry(ledger_, stream_, relay));
 }
 
 // The least score of the shared links from `origin` to `relay` that satisfy `is_avoidable`. A link
@@ -147,8 +159,8 @@ double NodeRanker::FindMinBackupShare(NodeIndex primary, const NodeList& origins
 // premiere reach each demanding scene together.
 NodeList NodeRanker::AppendCachingRelays(const Reservation& draft, NodeList ranked) {
   TopNodes best(kMaxRankedRelayCount);
-  for (const NodeIndex relay : cache_.ListRelaysWithCopy(stream_, draft)) {
-    if (!IsEligible(relay)) continue;
+  for (const NodeIndex relay : cache_.ListRelaysWithCopy(stream_, draft, region_)) {
+    if (!IsEligibleRelay(relay)) continue;
     LedgerResource& egress = ledger_.GetResource({relay, ResourceKind::kEgress});
     const double score = -egress.FindOvercommitment() - SumClaimedLoad(egress);
     if (best.AcceptsScore(score) && !FindClosure(egress.budget, rules_, ledger_.now()) &&
@@ -168,8 +180,8 @@ bool NodeRanker::IsClosed(NodeIndex relay) {
 bool NodeRanker::AcceptsPreferredRelay(const Reservation& draft, const NodeList& origins,
                                        NodeIndex best_relay) {
   const std::optional<NodeIndex> relay = stream_.preferred_relay;
-  if (stream_.reservation.has_path() || !IsEligible(relay) ||
-      topology_.FindRegionOfRelay(*relay) != stream_.region) {
+  if (stream_.reservation.has_path() || !relay || topology_.FindRegionOfRelay(*relay) != &region_ ||
+      !IsEligibleRelay(*relay)) {
     return false;
   }
   const auto has_copy = [&](NodeIndex node) {
@@ -218,7 +230,8 @@ PlacementFailure NodeRanker::CheckAnyNode(std::span<const NodeIndex> nodes,
 NodeList NodeRanker::RankRelays(const Reservation& draft, const NodeList& origins) {
   if (rules_.required_relay) return {*rules_.required_relay};
   NodeList ranked;
-  if (const Reservation& former = stream_.reservation; former.has_path()) {
+  if (const Reservation& former = stream_.reservation;
+      former.has_path() && &region_ == &GetPresentRegion(topology_, stream_)) {
     for (const auto relay : {std::optional(former.path.relay), former.path.backup_relay}) {
       if (IsEligible(relay)) ranked.push_back(*relay);
     }
@@ -228,14 +241,14 @@ NodeList NodeRanker::RankRelays(const Reservation& draft, const NodeList& origin
     ranked = AppendCachingRelays(draft, std::move(ranked));
   }
 
-  const std::vector<NodeIndex>& relays = stream_.region->relays;
+  const std::vector<NodeIndex>& relays = region_.relays;
   TopNodes best(kMaxRankedRelayCount);
-  size_t index = random_.DrawIndex(relays.size());
+  size_t index = relays.empty() ? 0 : random_.DrawIndex(relays.size());
   size_t compared_count = 0;
   size_t ample_count = 0;
   for (size_t i = 0; i < relays.size(); ++i) {
     if (++index == relays.size()) index = 0;
-    if (!IsEligible(relays[index])) continue;
+    if (!IsEligibleRelay(relays[index])) continue;
     const double score = ScoreRelay(relays[index], origins);
     best.Add(relays[index], score);
     if (score > 0 && ++compared_count == kMaxComparedRelayCount) break;
@@ -257,9 +270,10 @@ NodeList NodeRanker::RankRelays(const Reservation& draft, const NodeList& origin
 NodeList NodeRanker::ListOtherRelays(const NodeList& tried_relays) {
   const LoadUnits floor = ledger_.scale().ConvertLoad(stream_.GetFloor().count());
   NodeList relays;
-  for (const NodeIndex relay : stream_.region->relays) {
-    if (IsEligible(relay) && std::ranges::count(tried_relays, relay) == 0 &&
-        !CheckLink(ledger_.GetResource({relay, ResourceKind::kEgress}), floor)) {
+  for (const NodeIndex relay : region_.relays) {
+    if (IsEligibleRelay(relay) && std::ranges::count(tried_relays, relay) == 0 &&
+        (rules_.priority == Priority::kForced ||
+         !CheckLink(ledger_.GetResource({relay, ResourceKind::kEgress}), floor))) {
       relays.push_back(relay);
     }
   }
@@ -268,8 +282,8 @@ NodeList NodeRanker::ListOtherRelays(const NodeList& tried_relays) {
 
 NodeList NodeRanker::RankOrigins() {
   const Reservation& former = stream_.reservation;
-  if (stream_.region->relays.empty()) return {};
-  const NodeIndex relay = rules_.required_relay.value_or(stream_.region->relays.front());
+  if (region_.relays.empty()) return {};
+  const NodeIndex relay = rules_.required_relay.value_or(region_.relays.front());
   const auto is_avoided = [&](NodeIndex origin) {
     return origin == rules_.avoided_node ||
            (rules_.required_relay && rules_.avoided_link != nullptr &&
@@ -308,39 +322,22 @@ NodeList NodeRanker::RankOrigins() {
   return ranked;
 }
 
-NodeList NodeRanker::RankBackupRelays(const Reservation& draft, bool lists_all) {
+NodeList NodeRanker::RankBackupPartners(const Reservation& draft, const NodeList& relays,
+                                        size_t max_count, auto predicate) {
   const NodeIndex primary = draft.path.relay;
-  const auto can_supply = [&](NodeIndex relay) {
-    return !draft.is_cached() || cache_.FindCohortFill(stream_, draft, relay) != nullptr;
-  };
-  NodeList ranked;
-  if (const Reservation& former = stream_.reservation;
-      former.has_path() && former.path.relay == primary) {
-    const auto backup = former.path.backup_relay;
-    if (backup && topology_.KeepsStreams(*backup) && can_supply(*backup)) {
-      ranked.push_back(*backup);
-    }
-  }
-
-  NodeList caching_relays;
-  if (draft.is_cached()) {
-    caching_relays =
-        cache_.ListRelaysWithCopy(stream_.title_version(), *stream_.region, draft.cohort);
-  }
-  const NodeList& relays = draft.is_cached() ? caching_relays : stream_.region->relays;
   const std::span<const float> shares = ledger_.GetBackupShares(primary);
-  TopNodes best(lists_all ? kMaxBackupPartnerCount : kMaxRankedRelayCount);
+  TopNodes best(max_count);
   size_t index = std::ranges::upper_bound(relays, primary) - relays.begin();
   size_t partner_count = 0;
   for (size_t i = 0; i < relays.size() && partner_count < kMaxBackupPartnerCount; ++i) {
     if (index == relays.size()) index = 0;
     const NodeIndex relay = relays[index++];
-    if (relay == primary || !topology_.IsUp(relay)) continue;
+    if (relay == primary || !topology_.IsUp(relay) || !predicate(relay)) continue;
     // The relay that a stream leaves for an upgrade is healthy, and may be the only backup.
     if (relay == rules_.avoided_node && rules_.priority != Priority::kUpgrade) continue;
     const double score = -shares[relay];
     const bool is_candidate = best.AcceptsScore(score);
-    if (is_candidate && !can_supply(relay)) continue;
+    if (is_candidate && !CanSupplyBackup(cache_, stream_, draft, relay)) continue;
     // A closed relay gets no new backups, so its share becomes the least.
     const bool is_closed = is_candidate && IsClosed(relay);
     if (!is_closed) ++partner_count;
@@ -350,7 +347,36 @@ NodeList NodeRanker::RankBackupRelays(const Reservation& draft, bool lists_all) 
         is_closed || egress.budget.measured == 0 || egress.FindHeadroom() < SumClaimedLoad(egress);
     best.Add(relay, is_blocked ? score - 1 : score);
   }
-  return best.AppendTo(std::move(ranked));
+  return best.AppendTo({});
+}
+
+NodeList NodeRanker::RankBackupRelays(const Reservation& draft, bool lists_all) {
+  const NodeIndex primary = draft.path.relay;
+  const Region& region = topology_.GetServingRegion(*stream_.region, primary);
+  NodeList caching_relays;
+  if (draft.is_cached()) {
+    caching_relays = cache_.ListRelaysWithCopy(stream_.title_version(), region, draft.cohort);
+  }
+  const NodeList& relays = draft.is_cached() ? caching_relays : region.relays;
+  const size_t max_count = lists_all ? kMaxBackupPartnerCount : kMaxRankedRelayCount;
+  const auto shares_domain = [&](NodeIndex relay) {
+    return topology_.ShareFailureDomain(primary, relay);
+  };
+  NodeList ranked = RankBackupPartners(draft, relays, max_count, std::not_fn(shares_domain));
+  const auto other_domain_count = std::ssize(ranked);
+  if (ranked.empty() || rules_.priority >= Priority::kUrgent) {
+    std::ranges::copy(RankBackupPartners(draft, relays, max_count, shares_domain),
+                      std::back_inserter(ranked));
+  }
+
+  const Reservation& former = stream_.reservation;
+  const std::optional<NodeIndex> backup = former.path.backup_relay;
+  if (former.has_path() && former.path.relay == primary && backup &&
+      topology_.KeepsStreams(*backup) && CanSupplyBackup(cache_, stream_, draft, *backup)) {
+    std::erase(ranked, *backup);
+    ranked.insert(ranked.begin() + (shares_domain(*backup) ? other_domain_count : 0), *backup);
+  }
+  return ranked;
 }
 
 NodeList NodeRanker::RankBackupOrigins(NodeIndex primary, NodeList origins) {
@@ -360,12 +386,18 @@ NodeList NodeRanker::RankBackupOrigins(NodeIndex primary, NodeList origins) {
   const auto is_new = [&](NodeIndex origin) {
     return former.origin != primary || former.backup_origin != origin;
   };
-  const auto shares_site = [&](NodeIndex origin) { return topology_.ShareSite(primary, origin); };
+  const auto compare_location = [&](NodeIndex origin) {
+    return std::pair(topology_.ShareSite(primary, origin),
+                     topology_.ShareFailureDomain(primary, origin));
+  };
   std::ranges::sort(origins, {}, [&](NodeIndex origin) {
-    return std::tuple(shares_site(origin), is_new(origin), shares[origin], origin);
+    return std::tuple(compare_location(origin), is_new(origin), shares[origin], origin);
   });
-  if (rules_.priority < Priority::kUrgent && !origins.empty() && !shares_site(origins.front())) {
-    std::erase_if(origins, [&](NodeIndex origin) { return shares_site(origin) && is_new(origin); });
+  if (rules_.priority < Priority::kUrgent && !origins.empty()) {
+    const auto best_location = compare_location(origins.front());
+    std::erase_if(origins, [&](NodeIndex origin) {
+      return compare_location(origin) != best_location && is_new(origin);
+    });
   }
   return origins;
 }
@@ -374,9 +406,13 @@ PlacementFailure NodeRanker::CheckHeadroom() {
   if (!HasUpRelay(topology_, stream_)) return kUnavailableNodeShortage;
   const LoadUnits floor = ledger_.scale().ConvertLoad(stream_.GetFloor().count());
   const std::span links(kRelayResourceKinds);
-  if (auto failure = CheckAnyNode(stream_.region->relays, links.first(2), floor)) {
-    return failure;
+  PlacementFailure failure = CheckAnyNode(region_.relays, links.first(2), floor);
+  for (const Region* fallback : region_.fallbacks) {
+    if (!failure) break;
+    const PlacementFailure next = CheckAnyNode(fallback->relays, links.first(2), floor);
+    if (!next || !failure->resource) failure = next;
   }
+  if (failure) return failure;
   if (cache_.HasCopies(stream_.title_version())) return std::nullopt;
   const NodeList origins = topology_.FindOrigins(*stream_.title);
   return CheckAnyNode(origins, links.first(1), floor);

@@ -3,12 +3,13 @@
 #include "admission/placement/candidates.h"
 #include "admission/placement/capacity_check.h"
 #include "admission/placement/fetch_plan.h"
+#include "admission/placement/region_choice.h"
 #include "admission/placement/start_burst.h"
 
 namespace wavelength {
 namespace {
 
-// One call of PlaceStream. The methods fill in draft_ as they go.
+// The search within rules.required_region. The methods fill in draft_ as they go.
 class PathSearch {
  public:
   PathSearch(Ledger& ledger, StreamTable& streams, Random& random, StreamLoad& draft_load,
@@ -23,8 +24,9 @@ class PathSearch {
         ranker_(ledger, streams.cache(), random, stream, rules),
         origins_(ranker_.RankOrigins()) {
     draft_.has_floor_backup =
-        std::ssize(stream.region->relays) >= ledger.config().min_relays_for_floor_backups &&
-        stream.region->active_relay_count >= AdmissionConfig::kMinActiveRelaysForFloorBackups;
+        std::ssize(rules.required_region->relays) >= ledger.config().min_relays_for_floor_backups &&
+        rules.required_region->active_relay_count >=
+            AdmissionConfig::kMinActiveRelaysForFloorBackups;
   }
 
   PlacementFailure Run() {
@@ -62,7 +64,9 @@ class PathSearch {
   }
 
   // A play is refused only if no relay fits. One that lacks only a measurement waits for a probe.
+  // A forced change is refused only if no relay can carry the floors.
   bool ShouldTryOtherRelays() const {
+    if (rules_.priority == Priority::kForced) return !rules_.required_relay;
     return rules_.priority == Priority::kAdmission &&
            shortage_.reason != RefusalReason::kUnmeasured &&
            (!are_origins_full_ || streams_.cache().HasCopies(stream_.title_version()));
@@ -184,7 +188,8 @@ class PathSearch {
         rules_.priority < Priority::kUrgent) {
       return failure;
     }
-    return RequiresBackup(stream_.region->existing_relay_count, relays, former_.path.backup_relay)
+    return RequiresBackup(rules_.required_region->existing_relay_count, relays,
+                          former_.path.backup_relay)
                ? failure
                : std::nullopt;
   }
@@ -245,6 +250,48 @@ class PathSearch {
   Shortage shortage_ = kUnavailableNodeShortage;
 };
 
+// One call of PlaceStream: a PathSearch in each region that may serve the stream.
+class RegionSearch {
+ public:
+  RegionSearch(Ledger& ledger, StreamTable& streams, Random& random, StreamLoad& draft_load)
+      : ledger_(ledger), streams_(streams), random_(random), draft_load_(draft_load) {}
+
+  PlacementFailure Run(const PlannedStream& stream, Reservation draft,
+                       const PlacementRules& rules) {
+    const RegionList regions = ListSearchRegions(ledger_.topology(), stream, draft, rules);
+    rules_ = rules;
+    PlacementFailure result;
+    const auto search_region = [&](const Region* region, Reservation region_draft) {
+      rules_.required_region = region;
+      search_.emplace(ledger_, streams_, random_, draft_load_, stream, std::move(region_draft),
+                      rules_);
+      const PlacementFailure failure = search_->Run();
+      const bool is_unmeasured = failure && failure->reason == RefusalReason::kUnmeasured;
+      if (!failure || !result || is_unmeasured || (failure->resource && !result->resource))
+        result = failure;
+      // A play waits for a measurement instead of leaving its region.
+      return !failure || (is_unmeasured && rules.priority == Priority::kAdmission);
+    };
+    for (const Region* region : std::span(regions.data(), regions.size() - 1)) {
+      if (search_region(region, draft)) return result;
+    }
+    search_region(regions.back(), std::move(draft));
+    return result;
+  }
+
+  // These two require that Run has succeeded.
+  const Reservation& draft() const { return search_->draft(); }
+  void CommitDraft() { search_->CommitDraft(); }
+
+ private:
+  Ledger& ledger_;
+  StreamTable& streams_;
+  Random& random_;
+  StreamLoad& draft_load_;
+  PlacementRules rules_;
+  std::optional<PathSearch> search_;
+};
+
 // A playback that a stall or a failure has interrupted needs the most reliable plan instead, and a
 // startup at the floor rate the lowest load. A stock player starts when it has enough data, so a
 // burst only reduces the time by which its clock can lead the relay's.
@@ -259,8 +306,8 @@ bool MayStartWithBurst(const PlannedStream& stream, const PlaybackPosition& posi
 
 PlacementFailure StreamPlacer::PlaceStream(const PlannedStream& stream, Reservation draft,
                                            const PlacementRules& rules) {
-  PathSearch search(ledger_, streams_, random_, draft_load_, stream, std::move(draft), rules);
-  const PlacementFailure failure = search.Run();
+  RegionSearch search(ledger_, streams_, random_, draft_load_);
+  const PlacementFailure failure = search.Run(stream, std::move(draft), rules);
   if (!failure) search.CommitDraft();
   return failure;
 }
@@ -269,8 +316,8 @@ PlacementFailure StreamPlacer::PlaceStream(const PlannedStream& stream, Reservat
 PlacementFailure StreamPlacer::PlaceStart(const PlannedStream& stream, Reservation draft,
                                           const PlacementRules& rules) {
   if (std::optional<Reservation> burst = DraftBurstStart(stream, draft)) {
-    PathSearch search(ledger_, streams_, random_, draft_load_, stream, *std::move(burst), rules);
-    const PlacementFailure failure = search.Run();
+    RegionSearch search(ledger_, streams_, random_, draft_load_);
+    const PlacementFailure failure = search.Run(stream, *std::move(burst), rules);
     // `draft` has the same rates, so a second search would double the cost of a refusal.
     if (failure && rules.priority == Priority::kAdmission) return failure;
     if (!failure && FitsBurstBacklogs(ledger_, search.draft())) {

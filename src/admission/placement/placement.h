@@ -52,7 +52,7 @@ struct PlacementRules {
   bool is_lowest_rendition = false;    // The alternative is a longer startup delay.
   bool requires_backup_relay = false;  // Whatever `priority` permits.
   const LedgerResource* avoided_backup_link = nullptr;  // No backup of the new path may use it.
-  const Region* fallback_region = nullptr;  // Its relays replace those of the stream's region.
+  const Region* required_region = nullptr;  // The stream's own, or one of its fallbacks.
   // If set, the draft may take the lowest rendition in scenes from this stream clock on.
   std::optional<Duration> min_scene_downgrade_clock;
 };

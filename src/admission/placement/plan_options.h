@@ -27,8 +27,8 @@ enum : Situation {
   kKeepsRendition = 1 << 9,    // The draining relay is better than a lower rendition.
   kMayTakeSpare = 1 << 10,     // A failure or a drop is using the spare already.
   kInterrupted = 1 << 11,      // The alternative is a stall of a playing viewer.
-  kHasFloor = 1 << 12,         // The stream has a floor on a relay that it can use.
-  kStalledFailover = 1 << 13,  // It has a backup relay, so it must play again within 3 s.
+  kHasFloor = 1 << 12,         // The stream has a floor, or has lost it with its relay.
+  kStalledFailover = 1 << 13,  // Its relay has failed, so it must play again within 3 s.
 
   // A batch of an overcommitted link has one of these two.
   kDrop = 1 << 14,

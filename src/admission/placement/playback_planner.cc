@@ -1,6 +1,7 @@
 #include "admission/placement/playback_planner.h"
 
 #include "admission/placement/candidates.h"
+#include "admission/placement/region_choice.h"
 
 namespace wavelength {
 namespace {
@@ -27,8 +28,11 @@ bool AwaitsFill(const CacheIndex& cache, const PlannedStream& stream,
 
 bool HasUnavailableNode(const Topology& topology, const PlannedStream& stream) {
   const auto is_up = std::bind_front(&Topology::IsUp, &topology);
+  const auto lacks_relay = [](const Region& region) {
+    return region.up_relay_count < std::ssize(region.relays);
+  };
   return !std::ranges::all_of(topology.FindOrigins(*stream.title), is_up) ||
-         stream.region->up_relay_count < std::ssize(stream.region->relays);
+         lacks_relay(*stream.region) || lacks_relay(GetPresentRegion(topology, stream));
 }
 
 // kLate and kAboutToStall, for a stream whose relay has stopped sending.
@@ -49,7 +53,7 @@ class OptionSearch {
                const PlannedStream& stream, PlaybackPosition& position)
       : ledger_(ledger), cache_(cache), placer_(placer), stream_(stream), position_(position) {}
 
-  // `rules` restrict the path. `is_protected` is true for a failover that has a backup relay.
+  // `rules` restrict the path. `is_protected` is true for a failover that P5 bounds.
   PlanResult Run(pb::ChangeCause cause, Situation facts, PlacementRules rules,
                  bool is_protected = false) {
     using namespace situation;  // NOLINT(google-build-using-namespace)
@@ -101,14 +105,24 @@ class OptionSearch {
     rules.priority = option.priority;
     rules.fetch_choice = option.fetch_choice;
     if (option.priority == Priority::kForced && former.is_cached()) {
-      // It has a floor on no origin link, and on no other relay.
       if (AwaitsFill(cache_, stream_, position_)) return Shortage();
-      rules.fetch_choice = FetchChoice::kCacheOnly;
+      // It has a floor on no origin link, and on no other relay.
+      PlacementRules cache_rules = rules;
+      cache_rules.fetch_choice = FetchChoice::kCacheOnly;
+      const bool leaves_relay = !rules.required_relay && rules.avoided_node == former.path.relay;
       if (!rules.required_relay) {
-        const StreamPath& path = former.path;
-        rules.required_relay = rules.avoided_node == path.relay ? path.backup_relay : path.relay;
+        cache_rules.required_relay = leaves_relay ? former.path.backup_relay : former.path.relay;
+      }
+      if (!leaves_relay) return TryOptionWithRules(option, cache_rules);
+      if (ledger_.topology().IsUp(cache_rules.required_relay.value_or(kNoNode)) &&
+          !TryOptionWithRules(option, cache_rules)) {
+        return std::nullopt;
       }
     }
+    return TryOptionWithRules(option, rules);
+  }
+
+  PlacementFailure TryOptionWithRules(const PlanOption& option, const PlacementRules& rules) {
     if (option.action == PlanAction::kDelaySchedule) {
       auto draft = DraftDelayedSend(stream_, position_, ledger_.now());
       if (!draft || draft->startup_delay > max_startup_delay_) return kScheduleShortage;
@@ -192,10 +206,10 @@ PlanResult PlaybackPlanner::PlanFailover(const PlannedStream& stream, PlaybackPo
   if (former.state != pb::STREAM_PAUSED) facts |= kInterrupted;
 
   Situation leaving_facts = facts | kFailover | AssessLag(stream, position, ledger_.now());
-  if (has_backup && !may_stay) leaving_facts |= kHasFloor;
+  if (!may_stay) leaving_facts |= kHasFloor;
   if (may_stay && !is_reported) leaving_facts |= kKeepsRendition;
   const bool is_protected =
-      has_backup && former.send && ledger_.now() >= former.GetStartupEndTime();
+      (has_backup || !may_stay) && former.send && ledger_.now() >= former.GetStartupEndTime();
   OptionSearch search(ledger_, streams_.cache(), placer_, stream, position);
   PlanResult result = search.Run(cause, leaving_facts, {.avoided_node = relay}, is_protected);
   if (may_stay && std::holds_alternative<Shortage>(result)) {

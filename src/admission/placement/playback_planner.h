@@ -18,7 +18,7 @@ class PlaybackPlanner {
 
   // Plans a seek, resume, reconnection or failover. Stops the clock of `position` if the client's
   // buffer may be empty. For a stream that has a path, it fails only if no relay can be reached, if
-  // a failover finds neither a backup nor free capacity, if a link cannot carry the floors, or if
+  // a link cannot carry the floors, or if
   // the stream leaves its cache fill for full origins. `required_relay` is for one without a path.
   PlanResult PlanContinuation(const PlannedStream& stream, PlaybackPosition& position,
                               pb::ChangeCause cause, std::optional<NodeIndex> avoided_node = {},

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "admission/cache/seek_copies.h"
+#include "admission/placement/region_choice.h"
 #include "admission/placement/waiter_claims.h"
 #include "admission/replanning/path_repair.h"
 
@@ -85,7 +86,8 @@ std::vector<StreamId> BatchReplanner::SelectStreams() {
     if (!entry.is_playing || ledger_.now() < entry.next_replan_time) return true;
     const bool should_move = entry.fill_shortage_time <= ledger_.now() ||
                              ShouldDrain(ledger_.topology(), entry.path.relay, *entry.stream) ||
-                             ShouldMoveToCachingRelay(ledger_, streams_.cache(), entry);
+                             ShouldMoveToCachingRelay(ledger_, streams_.cache(), entry) ||
+                             (entry.is_guest && ShouldReturnToRegion(ledger_, *entry.stream));
     const bool may_improve = entry.is_degraded && ledger_.topology().IsUp(entry.path.relay);
     if (should_move || may_improve) {
       entry.next_replan_time = ledger_.now() + kRetryInterval;
@@ -148,8 +150,8 @@ std::optional<ResourceId> BatchReplanner::FindUpgradeLink(const PlannedStream& s
   const NodeIndex relay = stream.reservation.path.relay;
   const bool changes_relay = link.node == relay;
   const ResourceKind kind = changes_relay ? link.kind : ResourceKind::kEgress;
-  for (const NodeIndex node :
-       changes_relay ? stream.region->relays : ledger_.topology().FindOrigins(*stream.title)) {
+  for (const NodeIndex node : changes_relay ? GetPresentRegion(ledger_.topology(), stream).relays
+                                            : ledger_.topology().FindOrigins(*stream.title)) {
     if (!changes_relay && resource.CarriesFetch(node, relay)) continue;
     if (ledger_.topology().IsUp(node) && has_room({node, kind}, whole_load)) return {{node, kind}};
   }
@@ -201,6 +203,7 @@ std::vector<StreamChange> BatchReplanner::ReplanStreams(std::span<const StreamPr
       UpgradeStream(reported);
     }
     MoveToCachingRelay(reported);
+    ReturnToRegion(reported);
     if (reported.change) changes.push_back(*reported.change);
   }
   return changes;
@@ -319,6 +322,19 @@ void BatchReplanner::MoveToCachingRelay(ReportedStream& reported) {
     return entry.PostponeAbsorption(ledger_);
   }
   reported.RecordChange(pb::CAUSE_CACHE_FILL);
+}
+
+void BatchReplanner::ReturnToRegion(ReportedStream& reported) {
+  const PlannedStream& stream = *reported.stream;
+  const StreamTableEntry& entry = streams_.GetEntry(stream.id);
+  if (!entry.is_guest || entry.is_pending || !ShouldReturnToRegion(ledger_, stream) ||
+      !reported.CanChangeSchedule() || !reported.CanChangeRelay()) {
+    return;
+  }
+  const PlacementRules rules{.priority = Priority::kUpgrade, .required_region = stream.region};
+  if (reported.PlanReconnection(placer_, ledger_.now(), stream.renditions.best, rules)) return;
+  reported.RecordChange(pb::CAUSE_UPGRADE);
+  reported.change->plan_option = "return_to_region";
 }
 
 void BatchReplanner::UpgradeStream(ReportedStream& reported) {

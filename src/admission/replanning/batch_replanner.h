@@ -7,7 +7,8 @@
 namespace wavelength {
 
 // Makes the background changes that start from a relay's report: renegotiation, new plans for
-// streams that are off plan, moves off draining relays and onto caching ones, and upgrades.
+// streams that are off plan, moves off draining relays and onto caching ones, returns from fallback
+// regions, and upgrades.
 class BatchReplanner {
  public:
   // The arguments must outlive this object.
@@ -39,6 +40,7 @@ class BatchReplanner {
   bool TryReplaceCacheFill(ReportedStream& reported);
   void DrainStream(ReportedStream& reported);
   void MoveToCachingRelay(ReportedStream& reported);
+  void ReturnToRegion(ReportedStream& reported);
   void UpgradeStream(ReportedStream& reported);
 
   Ledger& ledger_;

@@ -26,6 +26,10 @@ constexpr int kQueueWaitCount = 2;
 constexpr double kMinLoadRatioForSafeMargin = 1.2;
 constexpr int kSafeQueueWaitCount = 3;
 
+// A guest from another region loses quality before the region's own streams, whose scores differ by
+// less than this factor.
+constexpr double kGuestWeight = 1000;
+
 // A stream's score is a weighted sum over this many of the link's highest peaks.
 constexpr size_t kScoredPeakCount = 16;
 // One option scores about this many streams, if the peak moves that often.
@@ -220,7 +224,7 @@ class LoadShedder {
       case Harm::kBackupCapacity:  // The link's backlog would stall those that have buffered least.
         return 1 / ToSeconds(std::max(reported.EstimateBufferedTime(), 1us));
       case Harm::kQuality:  // A second drop takes quality from other streams than the first did.
-        return relative_excess *
+        return relative_excess * (streams_.GetEntry(stream.id).is_guest ? kGuestWeight : 1) *
                std::pow(stream.GetMeanRate() / stream.ladder[stream.renditions.best].mean_rate(),
                         3);
       case Harm::kGuardTime:

@@ -4,6 +4,7 @@
 #include <ranges>
 
 #include "admission/placement/candidates.h"
+#include "admission/placement/region_choice.h"
 
 namespace wavelength {
 namespace {
@@ -26,6 +27,17 @@ void RefreshOrigins(const Topology& topology, PlannedStream& stream) {
 bool IsPausedOnLostRelay(const Topology& topology, const StreamTableEntry& entry) {
   return !entry.is_playing && !entry.is_cache_fill && !topology.KeepsStreams(entry.path.relay) &&
          !(entry.stream->cannot_reconnect && topology.AcceptsPlans(entry.path.relay));
+}
+
+// Whether the backup relay shares the relay's failure domain although another domain is up. The
+// backup of a cached stream must stay with a copy.
+bool HasBackupInOwnDomain(const Topology& topology, const StreamTableEntry& entry) {
+  const StreamPath& path = entry.path;
+  if (entry.is_cached || !path.backup_relay ||
+      !topology.ShareFailureDomain(path.relay, *path.backup_relay))
+    return false;
+  const Region* region = topology.FindRegionOfRelay(path.relay);
+  return region != nullptr && region->spans_failure_domains;
 }
 
 Rate GetBackupRate(const PlannedStream& stream) {
@@ -96,6 +108,7 @@ bool PathRepair::MayNeedRepair(const StreamTableEntry& entry) const {
   for (const LedgerResource* link : links_without_spare_) {
     if (link->id.node == path.backup_relay || link->id.node == path.backup_origin) return true;
   }
+  if (HasBackupInOwnDomain(topology_, entry)) return true;
   if (entry.uses_origin && !(IsUsable(path.origin) && IsUsable(path.backup_origin))) return true;
   return !entry.is_cache_fill && (!IsUsable(path.backup_relay) ||
                                   streams_.cache().HasCopyOn(entry.title_version, path.relay));
@@ -146,7 +159,7 @@ PathRepair::Repair PathRepair::RepairPath(StreamTableEntry& entry) {
   const bool lacks_backup_fill =
       entry.is_cached &&
       !(IsUsable(backup_relay) && cache.FindCohortFill(stream, stream.reservation, *backup_relay));
-  if (lacks_backup_fill && HasOtherUpNode(stream.region->relays, relay)) {
+  if (lacks_backup_fill && HasOtherUpNode(GetPresentRegion(topology_, stream).relays, relay)) {
     // Another copy, or else an origin, unless the title's viewers would take all of it.
     PlacementRules rules{.priority = kUrgent, .requires_backup_relay = true};
     PlacementFailure failure = placer_.ChangePath(stream, rules);
@@ -185,13 +198,20 @@ PathRepair::Repair PathRepair::ReprotectStream(const StreamTableEntry& entry) {
   const StreamPath& path = entry.path;
   const auto awaits_backup_relay = [&] {
     return !entry.is_cache_fill && !IsUsable(path.backup_relay) &&
-           (path.backup_relay || HasOtherUpNode(stream.region->relays, path.relay));
+           (path.backup_relay ||
+            HasOtherUpNode(GetPresentRegion(topology_, stream).relays, path.relay));
   };
   const auto awaits_backup_origin = [&] {
     if (!entry.uses_origin || IsUsable(path.backup_origin)) return false;
     return path.backup_origin || HasOtherUpNode(topology_.FindOrigins(*stream.title), path.origin);
   };
-  if (!awaits_backup_relay() && !awaits_backup_origin()) return MoveBackupOffDroppedLink(stream);
+  if (!awaits_backup_relay() && !awaits_backup_origin()) {
+    if (HasBackupInOwnDomain(topology_, entry)) {
+      ++attempt_count_;
+      if (!placer_.ChangePath(stream, {Priority::kChange})) return pb::CAUSE_REPROTECTION;
+    }
+    return MoveBackupOffDroppedLink(stream);
+  }
   const PlacementFailure failure = placer_.ChangePath(stream, {Priority::kUrgent});
   if (awaits_backup_relay()) AwaitBackupRelay(stream);
   if (awaits_backup_origin()) AwaitBackupOrigin(stream);

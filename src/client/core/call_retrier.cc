@@ -41,11 +41,15 @@ void CallRetrier::CancelCall() {
   last_shed_time_.reset();
   next_attempt_time_ = Instant::max();
   timeout_count_ = 0;
-  is_next_attempt_hedge_ = has_hedged_ = has_failed_at_controller_ = false;
+  is_next_attempt_hedge_ = is_next_hedge_early_ = has_hedged_ = has_failed_at_controller_ = false;
 }
 
-std::optional<CallAttempt> CallRetrier::TakeDueAttempt(Instant now) {
+std::optional<CallAttempt> CallRetrier::TakeDueAttempt(Instant now, bool has_reached_relay) {
   if (now < next_attempt_time_) return std::nullopt;
+  if (std::exchange(is_next_hedge_early_, false) && is_next_attempt_hedge_ && has_reached_relay) {
+    next_attempt_time_ += kMaxRelayQueueTime;
+    return std::nullopt;
+  }
   next_attempt_time_ = Instant::max();
   std::optional<CallServer> server = ChooseServer();
   if (!server) return std::nullopt;
@@ -85,8 +89,12 @@ void CallRetrier::ScheduleHedge(Instant now) {
   if (pending_attempts_.size() >= std::min(servers_.size(), kMaxPendingAttemptCount)) return;
   is_next_attempt_hedge_ = true;
   const bool is_at_relay = pending_attempts_.back().server.is_relay();
+  // A failover cannot wait for the queues of relays that may have failed with the stream's own.
+  is_next_hedge_early_ = has_hedged_ && is_at_relay && kind_ == StreamCallKind::kLocate &&
+                         route_.is_stream_relay_suspect;
   // No viewer waits for a stop, and the stops at the end of a premiere fill the relays' queues.
-  const bool outlasts_queue = has_hedged_ || (is_at_relay && kind_ == StreamCallKind::kStop);
+  const bool outlasts_queue =
+      (has_hedged_ && !is_next_hedge_early_) || (is_at_relay && kind_ == StreamCallKind::kStop);
   next_attempt_time_ = now + long_poll_duration_ +
                        timeouts_.GetCallHedgeDelay(*kind_, is_at_relay) +
                        (outlasts_queue ? kMaxRelayQueueTime : 0s);

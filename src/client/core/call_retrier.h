@@ -25,8 +25,8 @@ class CallRetrier {
                  Duration long_poll_duration);
   void CancelCall();
 
-  // Returns the attempt that is due, if any.
-  std::optional<CallAttempt> TakeDueAttempt(Instant now);
+  // Returns the attempt that is due, if any. `has_reached_relay` is as in ClientEffects.
+  std::optional<CallAttempt> TakeDueAttempt(Instant now, bool has_reached_relay);
 
   bool IsCurrent(const CallAttempt& attempt) const {
     return kind_ && attempt.sequence == sequence_;
@@ -86,6 +86,7 @@ class CallRetrier {
   int timeout_count_ = 0;
   bool is_next_attempt_hedge_ = false;
   bool has_hedged_ = false;
+  bool is_next_hedge_early_ = false;  // It is postponed if a relay has proved to be alive.
   bool has_failed_at_controller_ = false;
 };
 

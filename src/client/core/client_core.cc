@@ -461,7 +461,7 @@ CallRoute ClientCore::ChooseRoute(StreamCallKind kind) const {
 }
 
 void ClientCore::SendDueAttempt(Instant now) {
-  std::optional<CallAttempt> attempt = retrier_.TakeDueAttempt(now);
+  std::optional<CallAttempt> attempt = retrier_.TakeDueAttempt(now, effects_.HasReachedRelay());
   if (!attempt) return;
   attempt->requests_media = attempt->server.is_relay() && RequestsMedia(*retrier_.kind());
   const bool carries_report =

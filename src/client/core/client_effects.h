@@ -71,6 +71,8 @@ class ClientEffects {
   // Resets the connections of the unanswered attempts with requests_media, so that none of them
   // takes the stream from a later connection. The driver need not answer them.
   virtual void CancelMediaAttempts() = 0;
+  // Whether a pending attempt with requests_media has completed the handshakes of a new connection.
+  virtual bool HasReachedRelay() const = 0;
   // Asks `server` for the relays of the viewer's region, and stores them in the ServerDirectory.
   virtual void RefreshRelayList(const CallServer& server) = 0;
   // Starts a connection for the next OpenMedia or call that is for the relay at `relay_url`.

@@ -12,7 +12,7 @@ void AppendServer(CallServer server, std::vector<CallServer>& servers) {
   if (std::ranges::find(servers, server) == servers.end()) servers.push_back(std::move(server));
 }
 
-void AppendRelays(const std::vector<std::string>& urls, const CallRoute& route, Random& random,
+void AppendRelays(const RelayUrls& relays, const CallRoute& route, Random& random,
                   std::vector<CallServer>& servers) {
   const auto append_relay = [&](const std::string& url) {
     const bool is_suspect = route.is_stream_relay_suspect && url == route.stream_relay_url;
@@ -20,17 +20,23 @@ void AppendRelays(const std::vector<std::string>& urls, const CallRoute& route, 
       AppendServer({.relay_url = url}, servers);
     }
   };
+  // A partial Fisher-Yates shuffle: the clients of a failed relay must not all turn to one other.
+  const auto draw_relays = [&](const std::vector<std::string>& urls) {
+    if (servers.size() == kRelayCountPerCall) return;
+    std::vector<const std::string*> candidates;
+    candidates.reserve(urls.size());
+    for (const std::string& url : urls) candidates.push_back(&url);
+    for (; !candidates.empty() && servers.size() < kRelayCountPerCall; candidates.pop_back()) {
+      std::swap(candidates[random.DrawIndex(candidates.size())], candidates.back());
+      append_relay(*candidates.back());
+    }
+  };
   append_relay(route.stream_relay_url);
   append_relay(route.backup_relay_url);
-  if (servers.size() == kRelayCountPerCall) return;
-  // A partial Fisher-Yates shuffle: the clients of a failed relay must not all turn to one other.
-  std::vector<const std::string*> candidates;
-  candidates.reserve(urls.size());
-  for (const std::string& url : urls) candidates.push_back(&url);
-  for (; !candidates.empty() && servers.size() < kRelayCountPerCall; candidates.pop_back()) {
-    std::swap(candidates[random.DrawIndex(candidates.size())], candidates.back());
-    append_relay(*candidates.back());
-  }
+  // If neither the stream's relay nor its backup answers, their whole region may have failed.
+  if (route.is_stream_relay_suspect) draw_relays(relays.fallback);
+  draw_relays(relays.own);
+  draw_relays(relays.fallback);
 }
 
 }  // namespace

@@ -9,13 +9,19 @@
 
 namespace wavelength {
 
-// The base URLs of a region's relays. It is immutable, so that many clients can share one.
-using RelayList = std::shared_ptr<const std::vector<std::string>>;
+// The base URLs of the relays that accept the calls of a region's viewers.
+struct RelayUrls {
+  std::vector<std::string> own;
+  std::vector<std::string> fallback;  // Of the region's fallback regions.
+};
+
+// It is immutable, so that many clients can share one.
+using RelayList = std::shared_ptr<const RelayUrls>;
 
 // The servers that accept one client's calls.
 struct ServerDirectory {
   // Without a relay, every call goes to a controller.
-  bool has_relays() const { return relays && !relays->empty(); }
+  bool has_relays() const { return relays && !(relays->own.empty() && relays->fallback.empty()); }
 
   size_t controller_count = 1;
   size_t preferred_controller_index = 0;
@@ -43,7 +49,8 @@ struct CallRoute {
 };
 
 // Returns the servers in the order in which a call tries them: two relays, then every controller.
-// Relays that `route` does not name are drawn uniformly, so that clients spread over a region.
+// Relays that `route` does not name are drawn uniformly, so that clients spread over a region. A
+// fallback relay is drawn if the region has too few, or if the stream's relay is suspect.
 std::vector<CallServer> OrderServers(const ServerDirectory& directory, const CallRoute& route,
                                      Random& random);
 

@@ -32,6 +32,7 @@ void RelayCall::Start(std::shared_ptr<RelayConnector> connector, Duration timeou
                       Handler handler) {
   handler_ = std::move(handler);
   connector_ = std::move(connector);
+  is_new_connection_ = !connector_->is_adopted();
   connector_->AwaitConnection([call = weak_from_this()](Result<StreamSocket> socket) {
     if (const auto self = call.lock()) self->SendRequest(std::move(socket));
   });

@@ -34,6 +34,8 @@ class RelayCall final : public std::enable_shared_from_this<RelayCall>, private 
 
   // Calls `handler` once within `timeout`, never from within this call. It may destroy this object.
   void Start(std::shared_ptr<RelayConnector> connector, Duration timeout, Handler handler);
+  // False for a connection that has carried an earlier call, since its relay may have failed.
+  bool has_completed_handshakes() const { return socket_ && is_new_connection_; }
 
  private:
   void SendRequest(Result<StreamSocket> socket);
@@ -53,6 +55,7 @@ class RelayCall final : public std::enable_shared_from_this<RelayCall>, private 
   Handler handler_;
   std::shared_ptr<RelayConnector> connector_;  // Until socket_ is set.
   std::optional<StreamSocket> socket_;         // Registered with the poller.
+  bool is_new_connection_ = false;
   Instant request_time_;
   std::unique_ptr<HttpParser> parser_ = HttpParser::Create(HttpParser::Kind::kResponse);
   std::string input_;  // Every byte of the response so far.

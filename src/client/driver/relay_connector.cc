@@ -29,6 +29,7 @@ std::shared_ptr<RelayConnector> RelayConnector::AdoptSocket(const Executor& exec
                                                             StreamSocket socket) {
   const std::shared_ptr<RelayConnector> connector(new RelayConnector(executor, std::move(url)));
   connector->outcome_ = std::move(socket);
+  connector->is_adopted_ = true;
   return connector;
 }
 

@@ -38,6 +38,7 @@ class RelayConnector : public std::enable_shared_from_this<RelayConnector> {
   // Passes the outcome to `handler`, never from within this call.
   // At most one call. `handler` may destroy this object.
   void AwaitConnection(Handler handler);
+  bool is_adopted() const { return is_adopted_; }
 
  private:
   RelayConnector(Executor executor, UrlParts url);
@@ -53,6 +54,7 @@ class RelayConnector : public std::enable_shared_from_this<RelayConnector> {
   std::optional<Result<StreamSocket>> outcome_;
   FileDescriptor handshake_socket_;  // A duplicate, during the TLS handshake.
   Handler handler_;
+  bool is_adopted_ = false;  // See AdoptSocket.
 };
 
 }  // namespace wavelength

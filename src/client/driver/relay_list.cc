@@ -35,13 +35,11 @@ const boost::json::value* FindMember(const boost::json::value& value, std::strin
   return value.is_object() ? value.get_object().if_contains(name) : nullptr;
 }
 
-Result<RelayList> DecodeRelayList(const HttpResponse& response) {
-  WL_RETURN_IF_ERROR(CheckHttpStatus(response));
-  boost::system::error_code error;
-  const boost::json::value body = boost::json::parse(response.body, error);
-  const boost::json::value* relays = FindMember(body, "relays");
+Result<std::vector<std::string>> DecodeRelayUrls(const boost::json::value& body,
+                                                 std::string_view key) {
+  const boost::json::value* relays = FindMember(body, key);
   if (relays == nullptr || !relays->is_array()) {
-    return MakeInvalidArgument("the reply to GET /v1/relays has no array \"relays\"");
+    return MakeInvalidArgument("the reply to GET /v1/relays has no array \"{}\"", key);
   }
   std::vector<std::string> urls;
   for (const boost::json::value& relay : relays->get_array()) {
@@ -52,7 +50,19 @@ Result<RelayList> DecodeRelayList(const HttpResponse& response) {
     WL_ASSIGN_OR_RETURN(const UrlParts parts, SplitUrl(url->get_string()));
     urls.push_back(parts.base_url + GetPathPrefix(parts));
   }
-  return RelayList(std::make_shared<const std::vector<std::string>>(std::move(urls)));
+  return urls;
+}
+
+Result<RelayList> DecodeRelayList(const HttpResponse& response) {
+  WL_RETURN_IF_ERROR(CheckHttpStatus(response));
+  boost::system::error_code error;
+  const boost::json::value body = boost::json::parse(response.body, error);
+  RelayUrls urls;
+  WL_ASSIGN_OR_RETURN(urls.own, DecodeRelayUrls(body, "relays"));
+  if (constexpr std::string_view kKey = "fallback_relays"; FindMember(body, kKey) != nullptr) {
+    WL_ASSIGN_OR_RETURN(urls.fallback, DecodeRelayUrls(body, kKey));
+  }
+  return RelayList(std::make_shared<const RelayUrls>(std::move(urls)));
 }
 
 }  // namespace

@@ -175,6 +175,12 @@ void StreamClient::CancelMediaAttempts() {
                 [](const PendingRelayCall& pending) { return pending.attempt.requests_media; });
 }
 
+bool StreamClient::HasReachedRelay() const {
+  return std::ranges::any_of(relay_calls_, [](const PendingRelayCall& pending) {
+    return pending.attempt.requests_media && pending.call->has_completed_handshakes();
+  });
+}
+
 void StreamClient::RefreshRelayList(const CallServer& server) {
   SpawnTask(context_.loop.executor(),
             RunRelayListFetch(weak_from_this(), http_client_, GetServerUrl(server), region_));

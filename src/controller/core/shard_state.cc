@@ -48,12 +48,7 @@ ShardState::ShardState(const ControllerOptions& options, const TitleRegistry& ti
       layout_(options.layout) {
   planner_.SetTitleRegistry(titles);
   if (options.has_ledger_worker) planner_.StartLedgerWorker();
-  if (options.layout.config) {
-    for (const RegionConfig& region : options.layout.config->regions) {
-      if (region.shard != options.shard || region.fallback_regions.empty()) continue;
-      planner_.SetFallbackRegions(region.name, region.fallback_regions);
-    }
-  }
+  UpdateFallbackRegions();
   for (const std::string& name : options.other_shards_relays) {
     nodes_.ChangeSettings(name, [](NodeSettings& node) { node.is_in_other_shard = true; }, {});
   }
@@ -268,6 +263,8 @@ void ShardState::ApplyOperatorCommand(const pb::OperatorRecord& command, LedgerT
         command.target(), [&](NodeSettings& node) { node.is_revoked = command.is_enabled(); }, now);
   } else if (command.kind() == pb::OperatorRecord::CAP_LINK) {
     ApplyCap(command, now);
+  } else if (command.kind() == pb::OperatorRecord::CLOSE_REGION) {
+    UpdateFallbackRegions();
   } else if (command.kind() == pb::OperatorRecord::PIN_TITLE) {
     if (auto title = titles_.FindById(command.target())) {
       planner_.SetTitlePinned(std::move(title), command.is_enabled());
@@ -276,6 +273,19 @@ void ShardState::ApplyOperatorCommand(const pb::OperatorRecord& command, LedgerT
     }
   } else if (command.kind() == pb::OperatorRecord::TAKE_DOWN_TITLE && command.is_enabled()) {
     planner_.ClearTitleDemand(command.target());
+  }
+}
+
+// A closed region takes no viewers of other regions either.
+void ShardState::UpdateFallbackRegions() {
+  if (!layout_.config) return;
+  for (const RegionConfig& region : layout_.config->regions) {
+    if (region.fallback_regions.empty()) continue;
+    std::vector<std::string> fallbacks = region.fallback_regions;
+    std::erase_if(fallbacks, [this](const std::string& name) {
+      return operator_settings_.contains({pb::OperatorRecord::CLOSE_REGION, name});
+    });
+    planner_.SetFallbackRegions(region.name, fallbacks);
   }
 }
 

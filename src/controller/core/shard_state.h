@@ -135,6 +135,7 @@ class ShardState {
   const auto& operator_settings() const { return operator_settings_; }
 
  private:
+  void UpdateFallbackRegions();
   void ApplyCap(const pb::OperatorRecord& command, LedgerTime now);
   void ReplayNode(const pb::NodeRecord& record, LedgerTime now);
   void ReplayStream(const pb::StreamRecord& record, LedgerTime now);

@@ -25,7 +25,7 @@ SocketId SimulatedNetwork::Connect(SimulatedHost& client, SimulatedHost& server,
     start_time += round_trip * (uses_tls ? 2 : 1) +
                   DrawHandshakeRetransmissionDelay(route.path, uses_tls, random_, syn_timeout);
   }
-  AddSocket(id, client, server, start_time);
+  AddSocket(id, client, server, start_time).has_handshakes = setup == ConnectionSetup::kHandshake;
   return id;
 }
 
@@ -33,6 +33,16 @@ Duration SimulatedNetwork::GetHandshakeDelay(SocketId socket) const {
   const auto entry = sockets_.find(socket);
   if (entry == sockets_.end()) return {};
   return std::max(entry->second.handshake_end_time - clock_.now(), Duration());
+}
+
+bool SimulatedNetwork::HasCompletedHandshakes(SocketId socket) const {
+  const SimulatedHost* peer = FindPeer(socket);
+  if (peer == nullptr || peer->program() == nullptr) return false;
+  const Socket& entry = sockets_.at(socket);
+  // The kernel of a paused program completes only the handshake of TCP.
+  return entry.has_handshakes && clock_.now() >= entry.handshake_end_time &&
+         !IsBlocked(*entry.host, *peer) && !IsBlocked(*peer, *entry.host) &&
+         !(peer->is_paused() && topology_.profile().uses_tls);
 }
 
 void SimulatedNetwork::Send(SocketId socket, SimulatedMessage message) {

@@ -25,6 +25,8 @@ class SimulatedNetwork {
                    std::optional<Duration> syn_timeout = {});
   // The time until the handshakes of `socket` end, unless a partition blocks them; 0 afterwards.
   Duration GetHandshakeDelay(SocketId socket) const;
+  // False for a connection that was kept alive, and while its peer is paused or cut off.
+  bool HasCompletedHandshakes(SocketId socket) const;
   // These three ignore a closed socket.
   void Send(SocketId socket, SimulatedMessage message);
   void Close(SocketId socket);
@@ -53,6 +55,7 @@ class SimulatedNetwork {
     Duration handshake_end_time{};
     bool is_open = true;
     bool is_established = false;
+    bool has_handshakes = false;
     Duration delivery_time{};                 // Of the first segment.
     Duration advance_time = Duration::max();  // Of the next SendQueue::Advance.
     Duration receive_time{};

@@ -21,14 +21,17 @@ SetTopProcess::SetTopProcess(SimulatedWorld& world, SimulatedHost& host, const V
 }
 
 RelayList SetTopProcess::ListRelays(bool includes_stopped) const {
-  std::vector<std::string> names;
-  for (const RelayConfig& relay : world().cluster.relays) {
-    if (relay.region == play_call().region &&
-        (includes_stopped || world().hosts.at(relay.name).program() != nullptr)) {
-      names.push_back(relay.name);
-    }
+  const ClusterConfig& cluster = world().cluster;
+  const RegionConfig& region =
+      *FindConfigEntry(cluster.regions, "region", play_call().region).value();
+  RelayUrls names;
+  for (const RelayConfig& relay : cluster.relays) {
+    if (!includes_stopped && world().hosts.at(relay.name).program() == nullptr) continue;
+    if (relay.region == region.name) names.own.push_back(relay.name);
+    if (std::ranges::count(region.fallback_regions, relay.region) > 0)
+      names.fallback.push_back(relay.name);
   }
-  return std::make_shared<const std::vector<std::string>>(std::move(names));
+  return std::make_shared<const RelayUrls>(std::move(names));
 }
 
 ViewerProcess::Progress SetTopProcess::GetProgress() const {
@@ -156,6 +159,12 @@ void SetTopProcess::HandleCallResponse(const CallAttempt& attempt,
 
 void SetTopProcess::CancelMediaAttempts() {
   for (const auto& [socket, time] : std::exchange(media_attempt_times_, {})) CancelRequest(socket);
+}
+
+bool SetTopProcess::HasReachedRelay() const {
+  return std::ranges::any_of(media_attempt_times_, [this](const auto& attempt) {
+    return world().network.HasCompletedHandshakes(attempt.first);
+  });
 }
 
 // The request follows a reply on its connection, and is not sent over the simulated network.

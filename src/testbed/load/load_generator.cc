@@ -38,7 +38,8 @@ Task<> MaintainRelayList(int region_index, ViewerPopulation& population) {
     if (relays) list = *relays;
     const Instant now = ReadClock();
     const Instant lead_time = population.start_time - kRelayListLead;
-    const Duration interval = list && !list->empty() ? kRelayListAge : kMissingRelayListInterval;
+    const Duration interval =
+        list && !list->own.empty() ? kRelayListAge : kMissingRelayListInterval;
     co_await SleepUntil(now < lead_time ? lead_time : now + interval);
   }
 }

@@ -288,7 +288,7 @@ void CallHandler::ExecutePlay(CallId id, const StreamCall& call) {
   }
   if (!title) return RefuseCall(id, MakeTitleReloadingProblem(call.title));
   if (title->origins.empty()) return RefuseCall(id, MakeTitleDamagedProblem(*title));
-  if (!context_.nodes.HasRegion(call.region)) {
+  if (!context_.nodes.HasRegion(call.region) && !context_.planner.IsRegionServed(call.region)) {
     return RefuseCall(id, {ProblemReason::kUnknownRegion,
                            fmt::format("region \"{}\" has no relay", call.region)});
   }

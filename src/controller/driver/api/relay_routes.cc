@@ -7,21 +7,32 @@
 namespace wavelength {
 namespace {
 
-HttpResponse ListOwnRelays(const ApiContext& context, const std::string& region) {
-  const std::map<std::string, std::string> urls = context.relays.ListUrls(region);
-  if (urls.empty() && !context.play_policy.FindRegionIndex(region)) {
-    return EncodeProblem({ProblemReason::kUnknownRegion,
-                          fmt::format("region {} does not exist", QuoteText(region))});
-  }
-  boost::json::array relays;
-  for (const auto& [name, url] : urls) {
+void AppendRelays(const ApiContext& context, const std::string& region,
+                  boost::json::array& relays) {
+  for (const auto& [name, url] : context.relays.ListUrls(region)) {
     if (context.settings.HasSetting(pb::OperatorRecord::DRAIN_NODE, name) ||
         context.settings.HasSetting(pb::OperatorRecord::REVOKE_NODE, name)) {
       continue;
     }
     relays.push_back(boost::json::object{{"name", name}, {"url", url}});
   }
-  return MakeJsonResponse({{"region", region}, {"relays", std::move(relays)}});
+}
+
+HttpResponse ListOwnRelays(const ApiContext& context, const std::string& region) {
+  const auto config = FindConfigEntry(context.config.regions, "region", region);
+  if (!config && context.relays.ListUrls(region).empty()) {
+    return EncodeProblem({ProblemReason::kUnknownRegion,
+                          fmt::format("region {} does not exist", QuoteText(region))});
+  }
+  boost::json::array relays;
+  AppendRelays(context, region, relays);
+  boost::json::object body{{"region", region}, {"relays", std::move(relays)}};
+  if (config && !(*config)->fallback_regions.empty()) {
+    boost::json::array& fallback_relays = body["fallback_relays"].emplace_array();
+    for (const std::string& name : (*config)->fallback_regions)
+      AppendRelays(context, name, fallback_relays);
+  }
+  return MakeJsonResponse(std::move(body));
 }
 
 Task<HttpResponse> ListRelays(const ApiContext& context, ServerRequest& request) {
