@@ -23,14 +23,26 @@ class CapacityEstimatorTest : public testing::Test {
     const Bytes paced_size = std::min(estimator_.GetPacingRate(now_), sender_rate_) * kSlotTime;
     const Bytes media = std::min(waiting_media_, paced_size);
     const Bytes offered_size = estimator_.GetOffer(now_).value_or(LinkOffer()).rate * kSlotTime;
-    const Bytes submitted = std::clamp(offered_size, media, paced_size);
+    const Bytes min_padding = estimator_.GetMinPaddingRate() * kSlotTime;
+    const Bytes submitted = std::clamp(offered_size, media, paced_size) + min_padding;
     waiting_media_ -= media;
     padding_ += submitted - media;
-    const Bytes delivered = std::min(backlog_ + submitted, capacity_ * kSlotTime);
+    const Bytes deliverable =
+        std::min(backlog_ + submitted, media_path_rate_ * kSlotTime + min_padding);
+    const bool is_shaper_late = late_slot_interval_ > 0 && slot_count_ % late_slot_interval_ == 0;
+    const Bytes delivered = is_shaper_late ? 0_B : std::min(deliverable, capacity_ * kSlotTime);
     backlog_ += submitted - delivered;
     now_ += kSlotTime;
-    const Duration delay = std::min<Duration>(backlog_ / capacity_, 50ms) + added_delay_;
-    estimator_.AddSlot({now_, kSlotTime, delivered, submitted, delay});
+    const Duration delay = std::min(backlog_ / capacity_, max_queue_delay_) + added_delay_;
+    estimator_.AddSlot({.end_time = now_,
+                        .duration = kSlotTime,
+                        .delivered = delivered,
+                        .submitted = submitted,
+                        .queue_delay = lacks_timestamps_ ? std::nullopt : std::optional(delay),
+                        .timestamp_count = estimator_.is_measuring_drop() ? 4 : 1,
+                        .withheld_time = withheld_time_,
+                        .has_loss = max_queue_delay_ == 0us && backlog_ > 0_B,
+                        .lacks_timestamps = lacks_timestamps_});
   }
 
   void RunFor(Duration duration) {
@@ -54,7 +66,12 @@ class CapacityEstimatorTest : public testing::Test {
 
   CapacityEstimator estimator_{LinkKind::kNode, kLinkRate, /*byte_scale=*/1};
   Rate capacity_ = kLinkRate;
-  Rate sender_rate_ = 100_Gbps;  // What the node's CPU time permits.
+  Rate sender_rate_ = 100_Gbps;      // What the node's CPU time permits.
+  Rate media_path_rate_ = 100_Gbps;  // Of a policer that padding does not cross.
+  Duration max_queue_delay_ = 50ms;  // 0 for a policer.
+  int late_slot_interval_ = 0;  // Unless it is 0, the link is stopped in one of this many slots.
+  bool lacks_timestamps_ = false;
+  Duration withheld_time_{};  // In each slot.
   Rate demand_;
   Rate media_rate_;
   Duration added_delay_{};
@@ -139,6 +156,55 @@ TEST_F(CapacityEstimatorTest, ALongerRouteIsNoDrop) {
   StartLoad(400_Mbps, 200_Mbps);
   added_delay_ = 15ms;
   EXPECT_EQ(RunUntilLimitChanges(10s), 10s);
+}
+
+TEST_F(CapacityEstimatorTest, AShaperThatIsSometimesLateIsNoDrop) {
+  StartLoad(kUsableRate, 900_Mbps);
+  late_slot_interval_ = 5;
+  EXPECT_EQ(RunUntilLimitChanges(10s), 10s);
+}
+
+TEST_F(CapacityEstimatorTest, ASlowSenderOnAHostThatDelaysItsTimestampsIsNoDrop) {
+  StartLoad(kUsableRate, 700_Mbps);
+  sender_rate_ = 300_Mbps;
+  added_delay_ = 15ms;
+  EXPECT_EQ(RunUntilLimitChanges(10s), 10s);
+}
+
+TEST_F(CapacityEstimatorTest, OnlyAShortfallBeyondTheWithheldCpuTimeIsADrop) {
+  StartLoad(kUsableRate, 700_Mbps);
+  withheld_time_ = kSlotTime * 2 / 5;
+  capacity_ = 600_Mbps;
+  EXPECT_EQ(RunUntilLimitChanges(10s), 10s);
+  EXPECT_LE(estimator_.measured(), capacity_);
+  capacity_ = 300_Mbps;
+  EXPECT_LE(RunUntilLimitChanges(2s), 1s);
+  EXPECT_NEAR(estimator_.limit() / capacity_, 1, 0.01);
+}
+
+TEST_P(DropPhaseTest, APolicerIsMeasuredWithin600Ms) {
+  max_queue_delay_ = 0us;
+  StartLoad(kUsableRate, 700_Mbps);
+  RunFor(kSlotTime * GetParam());
+  capacity_ = 600_Mbps;
+  EXPECT_LE(RunUntilLimitChanges(2s), 600ms);
+  EXPECT_NEAR(estimator_.limit() / capacity_, 1, 0.01);
+}
+
+TEST_F(CapacityEstimatorTest, LossesBeyondTheLinkAreNoDrop) {
+  max_queue_delay_ = 0us;
+  StartLoad(kUsableRate, 700_Mbps);
+  media_path_rate_ = 600_Mbps;
+  EXPECT_EQ(RunUntilLimitChanges(10s), 10s);
+}
+
+TEST_P(DropPhaseTest, WithoutTimestampsADropIsMeasuredWithin900Ms) {
+  lacks_timestamps_ = true;
+  StartLoad(kUsableRate, 700_Mbps);
+  EXPECT_EQ(RunUntilLimitChanges(5s + kSlotTime * GetParam()), 5s + kSlotTime * GetParam());
+  capacity_ = 600_Mbps;
+  EXPECT_LE(RunUntilLimitChanges(2s), 900ms);
+  EXPECT_NEAR(estimator_.limit() / capacity_, 1, 0.01);
 }
 
 TEST_F(CapacityEstimatorTest, TheLimitRisesInOneStepAfterTheHoldDown) {

@@ -31,7 +31,11 @@ class DataNodeTest : public testing::TestWithParam<bool> {
   }
 
   DataNodeConfig MakeNodeConfig(const std::string& name) {
-    return {{.name = name, .http_port = ReservePort()}, ReservePort(), 1_Gbps, /*worker_count=*/2};
+    DataNodeConfig config{{.name = name, .http_port = ReservePort()}};
+    config.probe_port = ReservePort();
+    config.egress = 1_Gbps;
+    config.worker_count = 2;
+    return config;
   }
 
   ClusterConfig MakeConfig() {

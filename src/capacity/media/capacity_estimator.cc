@@ -128,7 +128,7 @@ void CapacityEstimator::StartCycle(Instant now) {
   StartOffer(now, /*is_immediate=*/false);
 }
 
-void CapacityEstimator::AddSlot(const LinkSlot& slot) {
+void CapacityEstimator::AddSlot(LinkSlot slot) {
   const Instant now = slot.end_time;
   history_.AddSlot(slot);
   // The relays' own queues lie behind a shared link, and can release bytes faster than it delivers.
@@ -149,6 +149,8 @@ void CapacityEstimator::AddSlot(const LinkSlot& slot) {
   const bool has_proven_demand =
       FindProvenRate(now + kProofLifetime - kBatchCycle - kMaxOfferTime / 2) >=
       std::min(demands_.back().rate, GetUsableLimit());
+  // Without timestamps, the only sign of a bottleneck is that the link fails to carry its demand.
+  slot.has_loss |= slot.lacks_timestamps && !has_proven_demand;
   if (const std::optional<Rate> rate =
           detector_.AddSlot(slot, history_, limit_, has_proven_demand)) {
     limit_ = *rate;

@@ -41,12 +41,14 @@ class CapacityEstimator {
   void SetDemand(Rate demand, Instant now);
   // Call when a batch of media begins.
   void StartCycle(Instant now);
-  void AddSlot(const LinkSlot& slot);
+  void AddSlot(LinkSlot slot);
   // Call while no slot arrives.
   void ExpireProofs(Instant now);
 
   // Absent while the link needs no padding.
   std::optional<LinkOffer> GetOffer(Instant now) const;
+  // The padding that is needed even if media fills the pacer; see DropDetector.
+  Rate GetMinPaddingRate() const { return detector_.GetMinPaddingRate(); }
   // The most that may be handed to the link.
   Rate GetPacingRate(Instant now) const;
   pb::LinkCapacity GetCapacity() const;

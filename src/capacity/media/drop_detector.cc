@@ -31,24 +31,51 @@ constexpr double kMeasuringExcess = 0.25;
 
 // The rest is the time in which timestamps were lost, or in which the link may have been idle.
 constexpr double kMinProvenBusyFraction = 0.7;
+// Without a queue, a lower rate cannot be told from a failure of the peers or the path.
+constexpr double kMinQueuelessDropFraction = 0.05;
 
-// A timestamp shows that the link was busy for as long as it waited. A node sends one in each
-// kPaddingInterval of a measurement, and a shared link gets them once in each slot.
+// A timestamp shows that the link was busy for as long as it waited. A node's host can delay it by
+// kMinQueueDelay on an idle link too.
 double ComputeProvenBusyFraction(const std::vector<LinkSlot>& slots) {
-  double sum = 0;
+  Duration busy_time{};
+  Duration total_time{};
   Duration delay{};
   for (const LinkSlot& slot : slots) {
     delay = slot.queue_delay.value_or(std::max(delay - slot.duration, 0us));
-    sum +=
-        std::min(ToSeconds(delay) / ToSeconds(slot.submitted ? kPaddingInterval : kSlotTime), 1.0);
+    const Duration proven_delay = std::max(delay - (slot.submitted ? kMinQueueDelay : 0us), 0us);
+    const Duration proven_time = proven_delay * std::max(slot.timestamp_count, 1);
+    busy_time += slot.has_loss ? slot.duration : std::min(proven_time, slot.duration);
+    total_time += slot.duration;
   }
-  return sum / static_cast<double>(slots.size());
+  return ToSeconds(busy_time) / ToSeconds(total_time);
+}
+
+// Whether a node's link has fallen short for another reason than a lack of CPU time. A late shaper
+// delivers its full rate in most slots. A late sender submits no more than is delivered, and its
+// host's delays do not hold up every timestamp of a slot for as long as the slot.
+bool HasSteadyShortfall(const std::vector<LinkSlot>& slots, Rate min_healthy_rate) {
+  if (!slots.front().submitted) return true;
+  Bytes submitted;
+  Bytes delivered;
+  Duration slow_time{};
+  Duration long_queue_time{};
+  Duration total_time{};
+  for (const LinkSlot& slot : slots) {
+    submitted += *slot.submitted;
+    delivered += slot.delivered;
+    if (slot.delivered < min_healthy_rate * slot.duration) slow_time += slot.duration;
+    if (slot.queue_delay >= kSlotTime) long_queue_time += slot.duration;
+    total_time += slot.duration;
+  }
+  return slow_time * 3 >= total_time * 2 && (long_queue_time * 2 >= total_time ||
+                                             delivered < submitted.ScaleBy(kUsableGoodputFraction));
 }
 
 struct RateFit {
   Rate rate;
   Duration duration{};
   Duration counting_error{};  // The spread of the totals around the line, as a time at `rate`.
+  Duration withheld_time{};
 };
 
 // Fits a line to the total that `slots` have delivered, by least squares.
@@ -73,10 +100,10 @@ RateFit FitRate(const std::vector<LinkSlot>& slots) {
     min_residual = std::min(min_residual, bits / slope - time);
     max_residual = std::max(max_residual, bits / slope - time);
   }
-  // A host that wakes this node late also delays its shaper and its acknowledgements.
-  const Duration lateness = std::ranges::max(slots, {}, &LinkSlot::duration).duration - kSlotTime;
+  Duration withheld_time{};
+  for (const LinkSlot& slot : slots) withheld_time += slot.withheld_time;
   return {Rate(std::llround(slope)), FromSeconds(points.back().first),
-          std::max({FromSeconds(max_residual - min_residual), lateness, kMinCountingError})};
+          std::max(FromSeconds(max_residual - min_residual), kMinCountingError), withheld_time};
 }
 
 }  // namespace
@@ -90,7 +117,8 @@ bool DropDetector::TrackQueue(const LinkSlot& slot) {
   }
   // The timestamps of a slot in which this node did not run cover only the slot's start.
   const bool is_sampled = slot.duration <= 2 * kSlotTime + queue_delay_;
-  if (queue_delay_ < kMinQueueDelay || !is_sampled) {
+  has_loss_ = slot.has_loss;
+  if (!has_loss_ && (queue_delay_ < kMinQueueDelay || !is_sampled)) {
     busy_start_time_.reset();
     backlog_ = 0_B;
     return false;
@@ -107,16 +135,24 @@ std::optional<Rate> DropDetector::AddSlot(const LinkSlot& slot, const SlotHistor
     measurement_.reset();
     return std::nullopt;
   }
-  if (measurement_) measurement_->slots.push_back(slot);
-  // Only a timestamp shows that the link was still busy.
-  if (!slot.queue_delay) return std::nullopt;
+  const Instant window_start_time = slot.end_time - kMinSuspicionTime - kSlotTime / 2;
+  if (measurement_) {
+    measurement_->slots.push_back(slot);
+    // The slots of the suspicion can hold the acknowledgements of a time before the queue.
+    if (!has_loss_ && std::ssize(measurement_->slots) == kMinSuspicionTime / kSlotTime) {
+      measurement_->suspected_rate =
+          std::max(measurement_->suspected_rate, history.ComputeMeanRate(window_start_time));
+    }
+  }
+  // Only a timestamp or a loss shows that the link was still busy.
+  if (!slot.queue_delay && !has_loss_) return std::nullopt;
   if (measurement_) return EvaluateMeasurement(limit);
   const std::optional<Rate> bound =
       history.FindRateBound(*busy_start_time_, kMinSuspicionTime,
                             has_proven_demand ? kTypicalCountingError : kMinCountingError);
   if (bound && *bound < limit.ScaleBy(kUsableGoodputFraction) &&
       (!has_proven_demand || HasLongBacklog(limit))) {
-    measurement_ = {history.ComputeMeanRate(slot.end_time - kMinSuspicionTime - kSlotTime / 2)};
+    measurement_ = {history.ComputeMeanRate(window_start_time)};
   }
   return std::nullopt;
 }
@@ -125,7 +161,8 @@ std::optional<Rate> DropDetector::EvaluateMeasurement(Rate limit) {
   const RateFit fit = FitRate(measurement_->slots);
   const Duration duration = fit.duration + kSlotTime / 2;  // Slots vary in length.
   if (ToSeconds(duration) * kMaxRelativeError < ToSeconds(kMinCountingError)) return std::nullopt;
-  const Rate min_healthy_rate = limit.ScaleBy(kUsableGoodputFraction);
+  const Rate min_healthy_rate = limit.ScaleBy(
+      kUsableGoodputFraction * (1 - ToSeconds(fit.withheld_time) / ToSeconds(fit.duration)));
   // The error can be at either end of the measurement.
   const double error = ToSeconds(2 * fit.counting_error - kMinCountingError) / ToSeconds(duration);
   const double suspicion_error =
@@ -135,12 +172,15 @@ std::optional<Rate> DropDetector::EvaluateMeasurement(Rate limit) {
       fit.rate > measurement_->suspected_rate.ScaleBy(1 + kMeasuringExcess / 2 + suspicion_error);
   const bool is_drop = !is_refuted &&
                        ComputeProvenBusyFraction(measurement_->slots) >= kMinProvenBusyFraction &&
+                       HasSteadyShortfall(measurement_->slots, min_healthy_rate) &&
+                       (!has_loss_ || fit.rate >= limit.ScaleBy(kMinQueuelessDropFraction)) &&
                        fit.rate < min_healthy_rate.ScaleBy(1 - error) &&
                        (error <= kMaxRelativeError || duration >= kMaxCertainDropTime);
   if (!is_drop && !is_refuted && duration < kMaxMeasurementTime) return std::nullopt;
   const Instant end_time = std::exchange(measurement_, std::nullopt)->slots.back().end_time;
+  // The next suspicion must not count the padding that has tested a loss.
+  if (is_drop || has_loss_) busy_start_time_ = end_time;
   if (!is_drop) return std::nullopt;
-  busy_start_time_ = end_time;
   // A limit that is too high by more than the slack leaves the link overcommitted, and one that is
   // too low only rises after a test. So an uneven count lowers the result by its likely error.
   const double margin = ToSeconds(fit.counting_error - kMinCountingError) / ToSeconds(2 * duration);
@@ -154,6 +194,11 @@ bool DropDetector::HasLongBacklog(Rate limit) const {
 std::optional<Rate> DropDetector::GetMeasuringRate() const {
   if (!measurement_) return std::nullopt;
   return measurement_->suspected_rate.ScaleBy(1 + kMeasuringExcess);
+}
+
+Rate DropDetector::GetMinPaddingRate() const {
+  return measurement_ && has_loss_ ? measurement_->suspected_rate.ScaleBy(kMeasuringExcess)
+                                   : Rate();
 }
 
 Duration DropDetector::GetBacklogTime(Rate rate) const {

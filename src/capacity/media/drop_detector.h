@@ -7,7 +7,7 @@
 
 namespace wavelength {
 
-// Finds the rate of a link that has a queue and yet delivers less than its limit.
+// Finds the rate of a link that has a queue or losses, and yet delivers less than its limit.
 //
 // A link with a queue is busy, so it delivers at its capacity. The first slots of a queue can
 // precede the drop, so they only raise a suspicion, and the following ones measure the rate.
@@ -20,6 +20,9 @@ class DropDetector {
 
   // While a drop is suspected, the least rate that must be offered so that the queue lasts.
   std::optional<Rate> GetMeasuringRate() const;
+  // Losses do not show where they occur. So while they are suspected, this much must be added on
+  // other paths than the media's. It arrives in addition unless the link itself is the bottleneck.
+  Rate GetMinPaddingRate() const;
   // How long the bytes that wait for the link take at `rate`, including those in sockets.
   Duration GetBacklogTime(Rate rate) const;
   // Whether more waits than the bursts of a healthy link with `limit` explain.
@@ -38,6 +41,7 @@ class DropDetector {
   std::optional<Instant> busy_start_time_;
   Instant timestamp_time_;  // When the last one returned.
   Duration queue_delay_{};
+  bool has_loss_ = false;
   Bytes backlog_;  // Submitted and not delivered since busy_start_time_.
   std::optional<Measurement> measurement_;
 };

@@ -46,7 +46,7 @@ std::optional<Rate> SlotHistory::FindRateBound(Instant start_time, Duration min_
   for (const LinkSlot& slot : slots_) {
     if (slot.end_time - slot.duration < start_time) break;
     size += slot.delivered;
-    duration += slot.duration;
+    duration += slot.duration - slot.withheld_time;
     if (duration < min_duration - kSlotTime / 2) continue;
     const Rate rate = size / (duration - counting_error);
     bound = std::min(rate, bound.value_or(rate));
@@ -60,7 +60,7 @@ Rate SlotHistory::ComputeMeanRate(Instant start_time) const {
   for (const LinkSlot& slot : slots_) {
     if (slot.end_time - slot.duration < start_time) break;
     size += slot.delivered;
-    duration += slot.duration;
+    duration += slot.duration - slot.withheld_time;
   }
   return duration > 0us ? size / duration : Rate();
 }

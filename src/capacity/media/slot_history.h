@@ -16,6 +16,13 @@ struct LinkSlot {
   std::optional<Bytes> submitted;
   // The least of the timestamps that returned in the slot. Absent if none did.
   std::optional<Duration> queue_delay;
+  int timestamp_count = 1;  // Of those that returned.
+  // The part of `duration` in which the node was due to run and did not. A host that withholds CPU
+  // time can stop its queues and devices too, so that time shows nothing of the link's rate.
+  Duration withheld_time{};
+  // The link seems busy without a queue. Only a node's link has this second signal.
+  bool has_loss = false;
+  bool lacks_timestamps = false;  // Media crosses the link, but timestamps get no reply.
 };
 
 // The slots of a link in about the last cycle.
@@ -36,7 +43,7 @@ class SlotHistory {
   // give, if the link was busy throughout them. Absent if they span less than `min_duration`.
   std::optional<Rate> FindRateBound(Instant start_time, Duration min_duration,
                                     Duration counting_error) const;
-  // The mean rate of the slots that began at `start_time` or later.
+  // The mean rate of the slots that began at `start_time` or later, without their withheld time.
   Rate ComputeMeanRate(Instant start_time) const;
 
  private:

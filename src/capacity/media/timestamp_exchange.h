@@ -47,6 +47,8 @@ class TimestampExchange {
   // Absent if the peer has been removed, or has answered that request or a later one before.
   std::optional<PathDelays> HandleReply(const TimestampMessage& reply, Instant arrival_time);
 
+  bool has_peers() const { return !peers_.empty(); }
+
  private:
   struct Peer {
     pb::NodeHello hello;

@@ -61,6 +61,7 @@ NodeStatus GetNodeStatus(ShardState& state, NodeIndex index, NodeAvailability re
   };
   add_link(ResourceKind::kEgress, description.egress, node.record.capacity().egress(),
            reported.egress().used_bps());
+  status.resources.front().whole_link.set_lacks_timestamps(reported.egress().lacks_timestamps());
   if (node.is_relay()) {
     status.parked_connection_count = CountParkedConnections(state, index, reachability);
     add_link(ResourceKind::kIngress, description.ingress, node.record.capacity().ingress(),

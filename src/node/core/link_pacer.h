@@ -15,6 +15,9 @@ class LinkPacer {
   // The transmission time of the bytes that may be queued for the link, unless SetMaxBurst lowers
   // it.
   static constexpr Duration kMaxBurst = 25ms;
+  // A caller that wakes late may use this much of the time that the link has lost. The resulting
+  // queue keeps the link busy during the next delay, and fits a link's buffer of 50 ms.
+  static constexpr Duration kMaxCatchUpTime = 40ms;
 
   explicit LinkPacer(Rate rate) { SetRate(rate); }
 
@@ -26,8 +29,20 @@ class LinkPacer {
 
   Rate GetRate() const { return rate_.load(std::memory_order_relaxed); }
 
-  bool IsReady(Instant now) const { return IsIdleBy(now + max_burst_); }
-  bool IsIdleBy(Instant time) const { return GetIdleTime() <= time; }
+  bool IsReady(Instant now) const { return GetIdleTime() <= now + max_burst_; }
+  // The time that a late caller can still use does not count as idle.
+  bool IsIdleBy(Instant time) const {
+    const bool has_waiter = has_waiter_.load(std::memory_order_relaxed);
+    return GetIdleTime() + (has_waiter ? kMaxCatchUpTime : 0us) <= time;
+  }
+
+  // Like IsReady, for a caller that has a transfer, and otherwise calls again at GetResumeTime().
+  bool TryBeginTransfer(Instant now) {
+    const bool is_ready = IsReady(now);
+    if (has_waiter_.exchange(!is_ready, std::memory_order_relaxed) && is_ready)
+      catch_up_end_time_.store(now + kMaxWakeupDelay, std::memory_order_relaxed);
+    return is_ready;
+  }
 
   // When a caller that found the pacer not ready should continue, to keep the link busy.
   Instant GetResumeTime() const {
@@ -38,9 +53,11 @@ class LinkPacer {
 
   void ConsumeBytes(Bytes size, Instant now) {
     consumed_size_.fetch_add(size.count(), std::memory_order_relaxed);
+    const bool is_catching_up = now <= catch_up_end_time_.load(std::memory_order_relaxed);
+    const Instant start_time = is_catching_up ? now - kMaxCatchUpTime : now;
     const Duration cost = size / GetRate();
     Instant idle_time = GetIdleTime();
-    while (!idle_time_.compare_exchange_weak(idle_time, std::max(idle_time, now) + cost,
+    while (!idle_time_.compare_exchange_weak(idle_time, std::max(idle_time, start_time) + cost,
                                              std::memory_order_relaxed)) {
     }
   }
@@ -55,6 +72,8 @@ class LinkPacer {
   std::atomic<Rate> rate_;
   std::atomic<int64_t> consumed_size_ = 0;
   std::atomic<Instant> idle_time_{};  // When the link has transmitted all consumed bytes.
+  std::atomic<bool> has_waiter_ = false;
+  std::atomic<Instant> catch_up_end_time_{Instant::min()};
 };
 
 }  // namespace wavelength

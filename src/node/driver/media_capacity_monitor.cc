@@ -143,6 +143,8 @@ class MediaCapacityMonitor final : public CapacityMonitor, private CapacityEffec
       const TrafficMeter::Reading padding = meters.padding.Read();
       reading = {ReadClock(),
                  {media.delivered, padding.delivered + kTimestampGoodputSize * timestamp_count}};
+      reading.lossy_size = media.lossy_size + padding.lossy_size;
+      reading.media_lag = std::max(media.mean_round_trip - padding.mean_round_trip, 0us);
       for (const auto& [name, path] : media.regions) reading.regions[name].media = path.delivered;
       for (const auto& [name, path] : padding.regions)
         reading.regions[name].padding = path.delivered;
@@ -181,6 +183,14 @@ class MediaCapacityMonitor final : public CapacityMonitor, private CapacityEffec
     };
     log_change("egress", reported_.egress(), capacity.egress());
     log_change("ingress", reported_.ingress(), capacity.ingress());
+    if (capacity.egress().lacks_timestamps() && !reported_.egress().lacks_timestamps()) {
+      spdlog::warn(
+          "No peer answers this node's timestamps, so capacity drops are detected late. Allow UDP "
+          "between the probe_port of all relays and origins; this node's address is {}",
+          options_.hello.probe_address());
+    } else if (!capacity.egress().lacks_timestamps() && reported_.egress().lacks_timestamps()) {
+      spdlog::info("Peers answer this node's timestamps again");
+    }
     const Rate limit(capacity.egress().limit_bps());
     probe_server_.SetEgressRates(limit,
                                  std::max(limit - Rate(capacity.egress().used_bps()), Rate()));

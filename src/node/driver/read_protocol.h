@@ -22,7 +22,7 @@ struct ReadRequestFrame {
   int32_t time_to_deadline_ms;
   uint32_t size;
   uint32_t rendition;
-  uint32_t reserved;
+  uint32_t ingress_kbps;  // At which the relay paces its reads. 0 if it is unknown.
 };
 static_assert(sizeof(ReadRequestFrame) == 40);
 

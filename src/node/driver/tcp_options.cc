@@ -44,6 +44,10 @@ void LimitUnsentSize(int descriptor, Bytes size) {
   SetOption(descriptor, IPPROTO_TCP, TCP_NOTSENT_LOWAT, static_cast<int>(size.count()));
 }
 
+void LimitPacingRate(int descriptor, Rate rate) {
+  SetOption(descriptor, SOL_SOCKET, SO_MAX_PACING_RATE, rate.count() / 8);
+}
+
 void EnableTcpKeepalive(int descriptor, Duration idle_time) {
   constexpr Duration kTimeout = 6s;
   SetOption(descriptor, IPPROTO_TCP, TCP_KEEPIDLE, static_cast<int>(idle_time / 1s));

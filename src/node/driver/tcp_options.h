@@ -17,6 +17,9 @@ void CheckOffloadSegmentCount();
 // their deadlines are known.
 void LimitUnsentSize(int descriptor, Bytes size);
 
+// Makes TCP space its segments, so that their payload stays within `rate`.
+void LimitPacingRate(int descriptor, Rate rate);
+
 // Makes an idle connection fail within about 6 s after its peer's host has vanished.
 // The first probe follows `idle_time` of silence, in whole seconds from 1 to 5.
 void EnableTcpKeepalive(int descriptor, Duration idle_time = 3s);

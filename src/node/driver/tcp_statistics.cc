@@ -28,6 +28,7 @@ TcpStatistics ReadTcpStatistics(int descriptor) {
       .written = 1_B * (info.tcpi_bytes_sent - info.tcpi_bytes_retrans + info.tcpi_notsent_bytes),
       .received = 1_B * info.tcpi_bytes_received,
       .acknowledged_segment_count = info.tcpi_delivered,
+      .retransmitted_segment_count = info.tcpi_total_retrans,
       .segment_count = info.tcpi_data_segs_in,
       .out_of_order_segment_count = info.tcpi_rcv_ooopack,
       .received_segment_size = Bytes(info.tcpi_rcv_mss),

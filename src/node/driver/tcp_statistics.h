@@ -10,7 +10,8 @@ struct TcpStatistics {
   Bytes acknowledged;  // With an estimate of the selectively acknowledged bytes.
   Bytes written;       // Whether or not they were sent.
   Bytes received;      // In order, whether or not they were read.
-  uint32_t acknowledged_segment_count = 0;  // Wraps around.
+  uint32_t acknowledged_segment_count = 0;   // Wraps around.
+  uint32_t retransmitted_segment_count = 0;  // Likewise.
   // Of data segments received. Both wrap around.
   uint32_t segment_count = 0;
   uint32_t out_of_order_segment_count = 0;

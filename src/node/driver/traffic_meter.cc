@@ -1,5 +1,6 @@
 #include "node/driver/traffic_meter.h"
 
+#include <cmath>
 #include <utility>
 
 #include "capacity/link_rates.h"
@@ -11,6 +12,19 @@ namespace {
 constexpr Duration kActivityWindow = 1s;
 // A peer that acknowledges nothing for longer may have vanished, which says nothing of the link.
 constexpr Duration kMaxAcknowledgementAge = 250ms;
+// Several writes to viewers, so that one distant viewer hardly moves the mean.
+constexpr Bytes kRoundTripAveragingSize = 1_MiB;
+// A path that retransmits less is assumed to lose segments at random.
+constexpr double kMinLossFraction = 0.02;
+
+// A receiver cannot count losses, but sees the segments that have overtaken one.
+bool HasLoss(const TcpStatistics& former, const TcpStatistics& current, LinkDirection direction) {
+  if (direction == LinkDirection::kIngress)
+    return current.out_of_order_segment_count != former.out_of_order_segment_count;
+  return current.retransmitted_segment_count - former.retransmitted_segment_count >
+         (current.acknowledged_segment_count - former.acknowledged_segment_count) *
+             kMinLossFraction;
+}
 
 }  // namespace
 
@@ -43,7 +57,7 @@ TrafficMeter::Reading TrafficMeter::Read() {
   const std::scoped_lock lock(mutex_);
   if (direction_ == LinkDirection::kIngress) {
     for (Flow* flow : flows_) flow->UpdateDelivered();
-    return {delivered_};
+    return {.delivered = delivered_, .lossy_size = lossy_size_};
   }
   const Instant now = ReadClock();
   BacklogCount count;
@@ -64,6 +78,8 @@ TrafficMeter::Reading TrafficMeter::Read() {
     ++active_count;
   }
   Reading reading{delivered_, count.IsLinkBacklogged()};
+  reading.lossy_size = lossy_size_;
+  reading.mean_round_trip = FromSeconds(mean_round_trip_s_);
   reading.round_trip = round_trip_sum / std::max(active_count, 1);
   for (auto& [name, region] : regions_) {
     region.unsent_detector.AddSample(region.unsent_count, std::exchange(region.active_count, 0));
@@ -91,8 +107,13 @@ void TrafficMeter::Flow::UpdateDelivered() {
   const TcpStatistics former = std::exchange(statistics_, ReadTcpStatistics(descriptor_));
   const Bytes delivered = meter_.direction_ == LinkDirection::kEgress ? statistics_.acknowledged
                                                                       : EstimateReceived(former);
-  AddDelivered(delivered - std::exchange(delivered_, delivered));
+  const Bytes size = delivered - std::exchange(delivered_, delivered);
+  AddDelivered(size);
+  if (HasLoss(former, statistics_, meter_.direction_)) meter_.lossy_size_ += std::max(size, 0_B);
   if (meter_.direction_ == LinkDirection::kEgress) {
+    meter_.mean_round_trip_s_ =
+        std::lerp(meter_.mean_round_trip_s_, ToSeconds(statistics_.min_round_trip),
+                  std::clamp(size / kRoundTripAveragingSize, 0.0, 1.0));
     // Otherwise many small writes read as a capacity drop; see journal/mass-seek.md.
     AddDelivered(ComputeShortSegmentOverhead(
         statistics_.acknowledged - former.acknowledged,

@@ -67,6 +67,9 @@ class TrafficMeter {
     std::map<std::string, RegionReading> regions;
     Duration round_trip{};    // Egress only. The mean of the active flows, without queueing.
     bool is_waiting = false;  // In any of `regions`.
+    Bytes lossy_size;  // The part of `delivered` that a flow delivered while it lost segments.
+    // Egress only. Of the recently delivered bytes, without queueing.
+    Duration mean_round_trip{};
   };
 
   explicit TrafficMeter(LinkDirection direction) : direction_(direction) {}
@@ -92,6 +95,8 @@ class TrafficMeter {
   std::mutex mutex_;
   std::vector<Flow*> flows_;
   Bytes delivered_;
+  Bytes lossy_size_;
+  double mean_round_trip_s_ = 0;
   std::map<std::string, RegionTotals> regions_;
 };
 

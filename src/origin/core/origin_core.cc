@@ -52,7 +52,7 @@ void OriginCore::HandleDisconnect(RelayConnectionId id) {
 }
 
 Instant OriginCore::Flush(Instant now) {
-  while (!ready_.empty() && pacer_.IsReady(now)) {
+  while (!ready_.empty() && pacer_.TryBeginTransfer(now)) {
     const RelayConnectionId id = ready_.begin()->second;
     Connection& connection = connections_.at(id);
     if (connection.output_size >= ComputeOutputLimit(pacer_.GetRate())) {

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <cstring>
+#include <utility>
 
 #include "node/driver/tcp_options.h"
 #include "origin/core/origin_core.h"
@@ -39,10 +40,20 @@ bool RelayConnection::ReceiveReads(std::vector<RangeRead>& reads) {
     for (const ReadRequestFrame& frame : complete_frames) {
       if (reads.emplace_back(frame.Decode()).size > kMaxReadSize) return false;
     }
+    if (!complete_frames.empty()) SetRelayRate(1_kbps * complete_frames.back().ingress_kbps);
     partial_request_.assign(buffer.data() + complete_frames.size_bytes(), buffer.data() + size);
     if (size < buffer.size()) return true;
   }
   return false;
+}
+
+// A reply that left faster than the relay's ingress would queue there, ahead of viewers' handshakes
+// and controllers' replies.
+void RelayConnection::SetRelayRate(Rate rate) {
+  // The excess covers TLS, and lets a connection that has fallen behind its reads catch up.
+  constexpr double kExcessRatio = 1.1;
+  if (rate > Rate() && std::exchange(relay_rate_, rate) != rate)
+    LimitPacingRate(descriptor(), rate.ScaleBy(kExcessRatio));
 }
 
 bool RelayConnection::SendReplies() {

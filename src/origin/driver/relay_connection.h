@@ -40,6 +40,7 @@ class RelayConnection {
     Bytes size;
   };
 
+  void SetRelayRate(Rate rate);
   // Sends as many replies as one system call takes.
   IoResult SendGathered();
   void ConsumeSentBytes(size_t size);
@@ -47,6 +48,7 @@ class RelayConnection {
   StreamSocket socket_;
   TrafficMeter::Flow flow_;
   BbrRestarter bbr_restarter_;
+  Rate relay_rate_;
   std::string partial_request_;
   std::deque<Reply> replies_;
 };

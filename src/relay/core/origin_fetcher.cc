@@ -143,9 +143,9 @@ Instant OriginFetcher::Flush(Instant now) {
     for (const std::string& origin : monitor_.PollOrigins(now)) HandleFailure(origin, now);
     for (auto& [origin, path] : paths_) CancelStaleReads(origin, path, now);
   }
-  const LinkPacer& pacer = resources_.ingress_pacer();
+  LinkPacer& pacer = resources_.ingress_pacer();
   while (!queue_.empty()) {
-    if (!pacer.IsReady(now)) {
+    if (!pacer.TryBeginTransfer(now)) {
       backlog_start_time_ = std::min(backlog_start_time_, now);
       return std::min(pacer.GetResumeTime(), poll_time_);
     }

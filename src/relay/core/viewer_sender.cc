@@ -36,9 +36,9 @@ void ViewerSender::EnqueueStream(RelayStream& stream, Instant now) {
 }
 
 Instant ViewerSender::Flush(Instant now) {
-  const LinkPacer& pacer = resources_.egress_pacer();
+  LinkPacer& pacer = resources_.egress_pacer();
   while (!queue_.empty()) {
-    has_backlog_ = !pacer.IsReady(now);
+    has_backlog_ = !pacer.TryBeginTransfer(now);
     if (has_backlog_) return pacer.GetResumeTime();
     const bool is_late = queue_.GetEarliestDeadline() < now;
     RelayStream* stream = queue_.Pop();

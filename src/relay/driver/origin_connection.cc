@@ -28,8 +28,9 @@ void OriginConnection::Close() {
   next_reply_size_ = 0;
 }
 
-void OriginConnection::QueueRequest(const RangeRead& read) {
-  const ReadRequestFrame frame = ReadRequestFrame::Encode(read);
+void OriginConnection::QueueRequest(const RangeRead& read, Rate ingress_rate) {
+  ReadRequestFrame frame = ReadRequestFrame::Encode(read);
+  frame.ingress_kbps = static_cast<uint32_t>(ingress_rate.count() / 1000);
   requests_.append(reinterpret_cast<const char*>(&frame), sizeof(frame));
 }
 

@@ -25,7 +25,7 @@ class OriginConnection {
   void Close();
 
   // Requests queue up while there is no socket.
-  void QueueRequest(const RangeRead& read);
+  void QueueRequest(const RangeRead& read, Rate ingress_rate);
 
   // These two transfer until the socket would block, and return false if it has failed.
   bool SendRequests();

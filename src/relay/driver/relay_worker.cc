@@ -15,6 +15,7 @@ RelayWorker::RelayWorker(const RelayCoreOptions& options, DataNode& node, RelayR
                          const PoolMemory& memory, StopHandler handle_stop)
     : node_(node),
       memory_(memory),
+      ingress_pacer_(resources.ingress_pacer()),
       handle_stop_(std::move(handle_stop)),
       core_(options, resources, *this),
       thread_("relay-worker", *this) {
@@ -87,7 +88,7 @@ void RelayWorker::CloseViewer(ViewerConnectionId viewer, bool is_complete) {
 void RelayWorker::SendRead(const std::string& origin, const RangeRead& read) {
   const size_t index = GetOriginIndex(origin);
   Origin& entry = origins_[index];
-  entry.connection.QueueRequest(read);
+  entry.connection.QueueRequest(read, ingress_pacer_.GetRate());
   if (!entry.connection.is_connected() && !std::exchange(entry.is_connecting, true)) {
     SpawnTask(node_.link().executor(), ConnectOrigin(index, origin));
   }

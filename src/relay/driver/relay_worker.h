@@ -74,6 +74,7 @@ class RelayWorker final : RelayEffects, WorkerThread::Handler {
 
   DataNode& node_;
   const PoolMemory& memory_;
+  const LinkPacer& ingress_pacer_;
   const StopHandler handle_stop_;
   RelayCore core_;
   std::unordered_map<ViewerConnectionId, std::shared_ptr<ViewerConnection>> viewers_;

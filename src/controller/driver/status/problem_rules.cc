@@ -111,6 +111,10 @@ class ProblemFinder {
       if (egress.usage.closure == ClosureReason::kCpuLoad) {
         AddWarning("cpu_overload", node.name(), "takes no new streams, for lack of CPU time");
       }
+      if (egress.whole_link.lacks_timestamps()) {
+        AddWarning("timestamps_blocked", node.name(),
+                   "detects capacity drops late, because UDP on its probe_port is blocked");
+      }
       return;
     }
     ClusterProblem& problem = problems_.back();

@@ -10,10 +10,15 @@ namespace {
 // A worker's timer has a resolution of 1 ms and can be as late again. The link must stay busy
 // meanwhile, and its queue must stay near kMinQueueDelay.
 constexpr Duration kPacerBurst = 4ms;
+// A wakeup of a node with ample CPU time is at most this late.
+constexpr Duration kTimerResolution = 1ms;
 // A takeover ends sooner, so origins leave the ledger time only of a shard that has stopped.
 constexpr Duration kShardTimeout = 3s;
 // The longest step interval is four cycles, so their mean includes every stream.
 constexpr int kMediaAveragingSlotCount = 4 * kSlotsPerCycle;
+// Proofs outlast a partition by three cycles, and replies can follow its end by three more. Twice
+// that many cycles with proofs and without a reply have another cause.
+constexpr int kMaxUnansweredCycleCount = 12;
 
 }  // namespace
 
@@ -80,16 +85,20 @@ TimestampMessage CapacityCore::MakeReply(TimestampMessage request, Instant arriv
 void CapacityCore::HandleReply(const TimestampMessage& reply, Instant arrival_time) {
   const auto delays = timestamps_.HandleReply(reply, arrival_time);
   if (!delays) return;
+  unanswered_cycle_count_ = 0;
   for (Link& link : links_) {
     const Duration delay =
         link.direction == LinkDirection::kEgress ? delays->outbound : delays->inbound;
     link.slot_delay = std::min(delay, link.slot_delay.value_or(delay));
+    ++link.slot_timestamp_count;
+    link.loss_signal.AddPathDelay(delay, arrival_time);
   }
   if (path_reporter_ && !delays->region.empty())
     path_reporter_->AddQueueDelay(delays->region, delays->outbound, reply.ingress_delay);
 }
 
 Instant CapacityCore::Flush(Instant now) {
+  if (now - kTimerResolution > flush_time_) withheld_time_ += now - flush_time_;
   const bool ends_slot = now >= slot_end_time_;
   if (ends_slot) EndSlot(now);
   const bool is_measuring_drop =
@@ -99,6 +108,7 @@ Instant CapacityCore::Flush(Instant now) {
     timestamp_time_ = now;
     timestamps_.SendToNextPeer(now);
     if (ends_slot) timestamps_.SendToEachRegion(now);
+    for (Link& link : links_) SendMinPadding(link, now);
   }
   Instant next_time = slot_end_time_;
   if (is_measuring_drop) next_time = std::min(next_time, timestamp_time_ + kPaddingInterval);
@@ -114,6 +124,7 @@ Instant CapacityCore::Flush(Instant now) {
     next_time = std::min(next_time, path_reporter_->SendPadding(now, send_padding));
   }
   for (Link& link : links_) next_time = std::min(next_time, SendPadding(link, now));
+  flush_time_ = std::max(next_time, now);
   return next_time;
 }
 
@@ -121,6 +132,10 @@ void CapacityCore::EndSlot(Instant now) {
   const int64_t slot = (now - cycle_origin_ + kSlotTime / 4) / kSlotTime;
   slot_end_time_ = cycle_origin_ + kSlotTime * (slot + 1);
   const bool starts_cycle = std::exchange(cycle_, slot / kSlotsPerCycle) != slot / kSlotsPerCycle;
+  // An origin's egress and a relay's ingress carry only traffic between nodes.
+  const CapacityEstimator& node_link = links_.back().estimator;
+  if (starts_cycle && timestamps_.has_peers() && !LacksTimestamps())
+    unanswered_cycle_count_ += node_link.measured() > node_link.target() / 2;
   for (Link& link : links_) {
     ReadSlot(link);
     // Each shard extrapolates its demand from its share to the whole link.
@@ -134,6 +149,7 @@ void CapacityCore::EndSlot(Instant now) {
     if (starts_cycle) link.estimator.StartCycle(now);
     link.pacer.SetRate(link.estimator.GetPacingRate(now));
   }
+  withheld_time_ = 0us;
   if (path_reporter_ && !shards_.empty()) {
     const Link& egress = links_.front();
     path_reporter_->HandleReading(*egress.reading, cycle_origin_, ledger_origins_,
@@ -149,20 +165,31 @@ void CapacityCore::ReadSlot(Link& link) {
   const Bytes submitted = consumed_size - std::exchange(link.slot_consumed_size, consumed_size);
   const std::optional<Duration> delay = std::exchange(link.slot_delay, std::nullopt);
   if (delay) link.lasting_delay.AddSlot(*delay);
+  const int timestamp_count = std::exchange(link.slot_timestamp_count, 0);
+  // Bytes count when they are acknowledged. If padding counted sooner than the media that crossed
+  // the link with it, a window in which its share grows would exceed the link's rate.
+  const Bytes padding_total = link.delayed_padding.AddSample(
+      link.reading->totals.padding, link.reading->media_lag, link.reading->time);
+  const Bytes padding = padding_total - std::exchange(link.padding_total, padding_total);
   if (!last || link.reading->time <= last->time) return;
   const Duration duration = link.reading->time - last->time;
   const Bytes media = link.reading->totals.media - last->totals.media;
-  const Bytes padding = link.reading->totals.padding - last->totals.padding;
+  const Bytes lossy_size = link.reading->lossy_size - last->lossy_size;
+  const bool has_loss = link.loss_signal.AddSlot(media + padding, lossy_size, link.reading->time);
   link.media_rate += (media / duration - link.media_rate) / kMediaAveragingSlotCount;
-  link.estimator.AddSlot({link.reading->time, duration, media + padding, submitted, delay});
+  link.estimator.AddSlot({link.reading->time, duration, media + padding, submitted, delay,
+                          timestamp_count, std::min(withheld_time_, duration), has_loss,
+                          LacksTimestamps()});
   spdlog::trace(
       "{} slot: time_us {} duration_us {} media {} padding {} submitted {} delay_us {} "
-      "target_bps {} measured_bps {} limit_bps {} measuring {:d}",
+      "target_bps {} measured_bps {} limit_bps {} measuring {:d} timestamps {} lossy {} "
+      "withheld_us {}",
       link.direction == LinkDirection::kEgress ? "egress" : "ingress",
       (link.reading->time - cycle_origin_).count(), duration.count(), media.count(),
       padding.count(), submitted.count(), delay.value_or(-1us).count(),
       link.estimator.target().count(), link.estimator.measured().count(),
-      link.estimator.limit().count(), link.estimator.is_measuring_drop());
+      link.estimator.limit().count(), link.estimator.is_measuring_drop(), timestamp_count,
+      lossy_size.count(), withheld_time_.count());
 }
 
 Instant CapacityCore::SendPadding(Link& link, Instant now) {
@@ -177,11 +204,23 @@ Instant CapacityCore::SendPadding(Link& link, Instant now) {
   }
   const Bytes size = link.account.TakePadding(offer->rate, now);
   if (size > 0_B && link.pacer.IsIdleBy(now + kPaddingInterval)) {
-    link.pacer.ConsumeBytes(size, now);
+    // Padding that was due earlier takes the time in which the link has been idle since.
+    link.pacer.ConsumeBytes(size, now - std::max(size / offer->rate - kPaddingInterval, 0us));
     link.counted_size += size;
     effects_.TransferPadding(link.direction, size);
   }
   return link.account.GetNextPaddingTime(offer->rate);
+}
+
+void CapacityCore::SendMinPadding(Link& link, Instant now) {
+  const Bytes size = link.estimator.GetMinPaddingRate() * kPaddingInterval;
+  if (size == 0_B) return;
+  link.pacer.ConsumeBytes(size, now);
+  effects_.TransferPadding(link.direction, size);
+}
+
+bool CapacityCore::LacksTimestamps() const {
+  return unanswered_cycle_count_ >= kMaxUnansweredCycleCount;
 }
 
 void CapacityCore::ReportCapacity() {
@@ -192,6 +231,7 @@ void CapacityCore::ReportCapacity() {
                                      : *capacity_.mutable_ingress();
     const pb::LinkCapacity former = std::exchange(reported, link.estimator.GetCapacity());
     reported.set_used_bps(link.media_rate.count());
+    reported.set_lacks_timestamps(LacksTimestamps());
     has_changed |= reported.limit_bps() != former.limit_bps() ||
                    reported.measured_bps() != former.measured_bps();
   }

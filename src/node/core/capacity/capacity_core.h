@@ -5,7 +5,9 @@
 #include <vector>
 
 #include "capacity/media/capacity_estimator.h"
+#include "capacity/media/delayed_total.h"
 #include "capacity/media/lasting_delay.h"
+#include "capacity/media/loss_signal.h"
 #include "node/core/batch_clock.h"
 #include "node/core/capacity/path_reporter.h"
 #include "node/core/link_pacer.h"
@@ -61,7 +63,11 @@ class CapacityCore {
     Bytes slot_consumed_size;  // The pacer's total at that reading.
     Rate media_rate;           // The mean of about the last second.
     std::optional<Duration> slot_delay;
+    int slot_timestamp_count = 0;
     LastingDelay lasting_delay;
+    LossSignal loss_signal;
+    DelayedTotal delayed_padding;
+    Bytes padding_total;  // The last value of delayed_padding.
     PaddingAccount account;
     Instant offer_start_time = Instant::min();
     Bytes counted_size;  // The pacer's total that `account` has.
@@ -76,7 +82,9 @@ class CapacityCore {
   void EndSlot(Instant now);
   void ReadSlot(Link& link);
   Instant SendPadding(Link& link, Instant now);
+  void SendMinPadding(Link& link, Instant now);
   void ReportCapacity();
+  bool LacksTimestamps() const;
 
   CapacityEffects& effects_;
   BatchClock* const batch_clock_;
@@ -88,7 +96,11 @@ class CapacityCore {
   Instant cycle_origin_;
   int64_t cycle_ = -1;
   Instant slot_end_time_ = Instant::min();
-  Instant timestamp_time_;  // When the last one was sent.
+  Instant flush_time_ = Instant::max();  // The last result of Flush.
+  Duration withheld_time_{};             // In the current slot.
+  Instant timestamp_time_;               // When the last one was sent.
+  // Since the last reply to a timestamp, the cycles in which other nodes were reachable by TCP.
+  int unanswered_cycle_count_ = 0;
   pb::NodeCapacity capacity_;
 };
 

@@ -19,6 +19,9 @@ struct LinkReading {
   Instant time;
   DeliveredTotals totals;                          // With the padding of other nodes.
   std::map<std::string, DeliveredTotals> regions;  // Only for an origin.
+  Bytes lossy_size;  // The part of `totals` that was delivered while its connection lost segments.
+  // How much longer the acknowledgements of media take than those of padding. 0 on an ingress.
+  Duration media_lag{};
 };
 
 // The actions of a CapacityCore. No method may call back into the core.

@@ -4,6 +4,7 @@
 #include <utility>
 
 #include "capacity/media/batch_cycle.h"
+#include "node/core/link_pacer.h"
 
 namespace wavelength {
 
@@ -18,12 +19,12 @@ class PaddingAccount {
 
   void AddMedia(Bytes size) { due_size_ -= size; }
 
-  // The padding that is due counts as sent.
+  // The padding that is due counts as sent. A late call makes up for LinkPacer::kMaxCatchUpTime.
   Bytes TakePadding(Rate rate, Instant now) {
     // Media that is further ahead has left the window of a proof.
     constexpr Duration kMaxMediaLead = 5 * kSlotTime;
     due_size_ = std::clamp(due_size_ + rate * (now - std::exchange(time_, now)),
-                           -(rate * kMaxMediaLead), rate * (2 * kPaddingInterval));
+                           -(rate * kMaxMediaLead), rate * LinkPacer::kMaxCatchUpTime);
     return due_size_ > 0_B ? std::exchange(due_size_, 0_B) : 0_B;
   }
 
