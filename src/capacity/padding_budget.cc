@@ -6,8 +6,7 @@
 namespace wavelength {
 namespace {
 
-constexpr Duration kMaxQueueTime = 40ms;   // At the idle rate.
-constexpr Duration kBusyQueueTime = 10ms;  // At the link's rate.
+constexpr Duration kMaxQueueTime = 40ms;  // At the idle rate.
 // A link that loses packets slows the few connections of media more than the many of padding.
 constexpr Duration kMaxTotalQueueTime = 20ms;
 // Of the limit. Acknowledgements and requests are not counted, and a full queue would drop them.
@@ -26,18 +25,14 @@ void PaddingBudget::AddOwnTraffic(Bytes size, Instant now) {
   DrainQueues(now);
 }
 
-PaddingBudget::Grant PaddingBudget::GrantPadding(Bytes requested, Instant now) {
+Bytes PaddingBudget::GrantPadding(Bytes requested, Instant now) {
   DrainQueues(now);
   const Bytes room = std::min(idle_rate_ * kMaxQueueTime - queued_padding_,
                               limit_ * kMaxTotalQueueTime - queued_total_);
   const Bytes size = std::clamp(room, 0_B, requested);
-  // A grant in full has waited only for the earlier ones.
-  const bool is_busy =
-      queued_padding_ + (size < requested ? size : 0_B) > limit_ * kBusyQueueTime ||
-      (size < requested && queued_total_ > limit_ * kBusyQueueTime);
   queued_padding_ += size;
   queued_total_ += size;
-  return {size, is_busy};
+  return size;
 }
 
 void PaddingBudget::DrainQueues(Instant now) {

@@ -7,18 +7,13 @@ namespace wavelength {
 // Decides how much padding other nodes may pull from an egress. Not thread-safe.
 class PaddingBudget {
  public:
-  struct Grant {
-    Bytes size;
-    bool is_busy = false;  // The padding is reduced or delayed, so it tests no other link.
-  };
-
   // `idle_rate` is what the recent media has left of `limit`.
   void SetRates(Rate limit, Rate idle_rate);
 
   // Counts bytes that this node has handed to the link: media, or padding of its own probes.
   void AddOwnTraffic(Bytes size, Instant now);
 
-  Grant GrantPadding(Bytes requested, Instant now);
+  Bytes GrantPadding(Bytes requested, Instant now);
 
  private:
   void DrainQueues(Instant now);

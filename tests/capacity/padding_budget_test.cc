@@ -14,7 +14,7 @@ Rate MeasureGrantedRate(Rate idle_rate, Rate own_rate) {
   Bytes granted;
   for (Instant now(1h); now < Instant(1h + 10s); now += 5ms) {
     budget.AddOwnTraffic(own_rate * 5ms, now);
-    granted += budget.GrantPadding(kLimit * 5ms, now).size;
+    granted += budget.GrantPadding(kLimit * 5ms, now);
   }
   return granted / 10s;
 }
@@ -26,17 +26,6 @@ TEST(PaddingBudgetTest, GrantsTheIdleRateUpToNineTenthsOfTheLink) {
 
 TEST(PaddingBudgetTest, OwnTrafficThatTheIdleRateOmitsReducesTheGrants) {
   EXPECT_NEAR(MeasureGrantedRate(kLimit, 70_Mbps) / kLimit, 0.2, 0.01);
-}
-
-TEST(PaddingBudgetTest, AGrantThatOwnTrafficHasReducedIsMarkedAsBusy) {
-  PaddingBudget budget;
-  budget.SetRates(kLimit, kLimit);
-  const Instant now(1h);
-  EXPECT_FALSE(budget.GrantPadding(1_KiB, now).is_busy);
-  budget.AddOwnTraffic(kLimit * 30ms, now);
-  const PaddingBudget::Grant grant = budget.GrantPadding(1_KiB, now);
-  EXPECT_EQ(grant.size, 0_B);
-  EXPECT_TRUE(grant.is_busy);
 }
 
 }  // namespace

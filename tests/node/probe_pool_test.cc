@@ -13,8 +13,6 @@ namespace {
 
 // More than the socket buffers of a peer that does not read can hold.
 constexpr Bytes kOrderSize = 32_MiB;
-// An upper bound of the padding that only shows a connection's delay.
-constexpr Bytes kMaxMarkerSize = 16_KiB;
 
 // An origin's egress pool, with one connection to another origin and one to a relay.
 class ProbePoolTest : public DataNodeTest {
@@ -35,12 +33,9 @@ class ProbePoolTest : public DataNodeTest {
 
   void TearDown() override { loop_.Stop(); }
 
-  // Takes a sample `age` after the first, and orders kOrderSize from all peers.
+  // Orders kOrderSize at `age` after the start of the test.
   void OrderPadding(Duration age) {
-    CallPool([&] {
-      pool_.UpdateStatus(start_time_ + age);
-      pool_.OrderPadding({.size = kOrderSize, .uses_all_peers = true}, start_time_ + age);
-    });
+    CallPool([&] { pool_.OrderPadding(kOrderSize, start_time_ + age); });
   }
 
   bool WaitForTotalSize(Bytes size) const {
@@ -87,28 +82,20 @@ class ProbePoolTest : public DataNodeTest {
   ProbePool pool_{ProbePoolOptions{loop_.executor(), ProbeMode::kPush, credentials_, &meter_}};
 };
 
-TEST_P(ProbePoolTest, ARelayGetsNoBulkPaddingWhileAnOriginIsReady) {
+TEST_P(ProbePoolTest, ARelayGetsNoPaddingWhileAnOriginDelivers) {
   OrderPadding(0ms);
   ASSERT_TRUE(WaitForTotalSize(kOrderSize));
-  EXPECT_TRUE(WaitUntil([&] { return relay_.received_size > 0; }));
-  EXPECT_LE(Bytes(relay_.received_size), kMaxMarkerSize);
+  EXPECT_EQ(relay_.received_size, 0);
 }
 
-TEST_P(ProbePoolTest, ARelayGetsThePaddingThatASlowOriginCannotTake) {
+TEST_P(ProbePoolTest, ARelayGetsThePaddingOnceTheOriginHasStalled) {
   origin_.is_reading = false;
-  OrderPadding(0ms);
-  ASSERT_TRUE(WaitUntil([&] { return relay_.received_size > 0; }));
-  OrderPadding(90ms);
-  EXPECT_TRUE(WaitForTotalSize(kOrderSize / 2));
+  Duration age{};
+  EXPECT_TRUE(WaitUntil([&] {
+    OrderPadding(age += 200ms);
+    return relay_.received_size > 0;
+  }));
   EXPECT_EQ(origin_.received_size, 0);
-}
-
-TEST_P(ProbePoolTest, ARelayWithOverduePaddingGetsNoMore) {
-  origin_.is_reading = relay_.is_reading = false;
-  for (const Duration age : {0ms, 40ms, 80ms}) OrderPadding(age);
-  origin_.is_reading = relay_.is_reading = true;
-  ASSERT_TRUE(WaitForTotalSize(kOrderSize * 3));
-  EXPECT_LE(Bytes(relay_.received_size), kOrderSize + kMaxMarkerSize);
 }
 
 INSTANTIATE_TEST_SUITE_P(Plaintext, ProbePoolTest, testing::Values(false));

@@ -145,29 +145,23 @@ class MediaCapacityMonitor final : public CapacityMonitor, private CapacityEffec
                  {media.delivered, padding.delivered + kTimestampGoodputSize * timestamp_count}};
       reading.lossy_size = media.lossy_size + padding.lossy_size;
       reading.media_lag = std::max(media.mean_round_trip - padding.mean_round_trip, 0us);
-      for (const auto& [name, path] : media.regions) reading.regions[name].media = path.delivered;
-      for (const auto& [name, path] : padding.regions)
-        reading.regions[name].padding = path.delivered;
+      for (const auto& [name, size] : media.delivered_by_region) reading.regions[name].media = size;
+      for (const auto& [name, size] : padding.delivered_by_region)
+        reading.regions[name].padding = size;
       if (reading.time - start <= kMaxReadingTime) break;
     }
     return reading;
   }
 
-  static void OrderPadding(ProbePool& pool, PaddingOrder order) {
-    const Instant now = ReadClock();
-    pool.UpdateStatus(now);
-    pool.OrderPadding(order, now);
-  }
-
   void TransferPadding(LinkDirection direction, Bytes size) override {
-    if (direction == LinkDirection::kEgress) return OrderPadding(*egress_pool_, {size});
+    if (direction == LinkDirection::kEgress) return egress_pool_->OrderPadding(size, ReadClock());
     ingress_pool_->SetMaxOriginRate(max_origin_padding_);
-    OrderPadding(*ingress_pool_, {size});
+    ingress_pool_->OrderPadding(size, ReadClock());
   }
 
   void SendPathPadding(const std::string& region, Bytes size) override {
     const auto pool = path_pools_.find(region);
-    if (pool != path_pools_.end()) OrderPadding(pool->second, {size});
+    if (pool != path_pools_.end()) pool->second.OrderPadding(size, ReadClock());
   }
 
   void SendTimestamp(const pb::NodeHello& peer, const TimestampMessage& request) override {

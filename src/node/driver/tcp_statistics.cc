@@ -22,24 +22,17 @@ TcpStatistics ReadTcpStatistics(int descriptor) {
   const Bytes in_flight =
       std::min(segment_size * (info.tcpi_unacked - info.tcpi_sacked - info.tcpi_lost),
                1_B * (info.tcpi_bytes_sent - info.tcpi_bytes_retrans) - acknowledged);
-  return {
-      .in_flight = std::max(in_flight, 0_B),
-      .acknowledged = acknowledged,
-      .written = 1_B * (info.tcpi_bytes_sent - info.tcpi_bytes_retrans + info.tcpi_notsent_bytes),
-      .received = 1_B * info.tcpi_bytes_received,
-      .acknowledged_segment_count = info.tcpi_delivered,
-      .retransmitted_segment_count = info.tcpi_total_retrans,
-      .segment_count = info.tcpi_data_segs_in,
-      .out_of_order_segment_count = info.tcpi_rcv_ooopack,
-      .received_segment_size = Bytes(info.tcpi_rcv_mss),
-      .has_outstanding_data = info.tcpi_unacked > 0 || info.tcpi_notsent_bytes > 0,
-      .has_unsent_data = info.tcpi_notsent_bytes > 0,
-      .is_peer_window_full = info.tcpi_notsent_bytes > 0 &&
-                             segment_size * (info.tcpi_unacked + 1) > Bytes(info.tcpi_snd_wnd),
-      .acknowledgement_age = 1ms * info.tcpi_last_ack_recv,
-      .received_data_age = 1ms * info.tcpi_last_data_recv,
-      .min_round_trip = Duration(std::min(info.tcpi_min_rtt, info.tcpi_rtt)),
-      .round_trip = Duration(info.tcpi_rtt)};
+  return {.in_flight = std::max(in_flight, 0_B),
+          .acknowledged = acknowledged,
+          .received = 1_B * info.tcpi_bytes_received,
+          .acknowledged_segment_count = info.tcpi_delivered,
+          .retransmitted_segment_count = info.tcpi_total_retrans,
+          .segment_count = info.tcpi_data_segs_in,
+          .out_of_order_segment_count = info.tcpi_rcv_ooopack,
+          .received_segment_size = Bytes(info.tcpi_rcv_mss),
+          .has_outstanding_data = info.tcpi_unacked > 0 || info.tcpi_notsent_bytes > 0,
+          .acknowledgement_age = 1ms * info.tcpi_last_ack_recv,
+          .min_round_trip = Duration(std::min(info.tcpi_min_rtt, info.tcpi_rtt))};
 }
 
 Bytes GetUnreadSize(int descriptor) {

@@ -8,7 +8,6 @@ namespace wavelength {
 struct TcpStatistics {
   Bytes in_flight;     // Sent, and neither acknowledged nor known to be lost.
   Bytes acknowledged;  // With an estimate of the selectively acknowledged bytes.
-  Bytes written;       // Whether or not they were sent.
   Bytes received;      // In order, whether or not they were read.
   uint32_t acknowledged_segment_count = 0;   // Wraps around.
   uint32_t retransmitted_segment_count = 0;  // Likewise.
@@ -17,12 +16,8 @@ struct TcpStatistics {
   uint32_t out_of_order_segment_count = 0;
   Bytes received_segment_size;
   bool has_outstanding_data = false;
-  bool has_unsent_data = false;
-  bool is_peer_window_full = false;
   Duration acknowledgement_age{};
-  Duration received_data_age{};
   Duration min_round_trip{};
-  Duration round_trip{};  // Smoothed.
 };
 
 TcpStatistics ReadTcpStatistics(int descriptor);

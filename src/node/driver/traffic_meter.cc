@@ -8,10 +8,8 @@
 namespace wavelength {
 namespace {
 
-// A flow counts as active for this long after a write.
-constexpr Duration kActivityWindow = 1s;
-// A peer that acknowledges nothing for longer may have vanished, which says nothing of the link.
-constexpr Duration kMaxAcknowledgementAge = 250ms;
+// A peer that has acknowledged nothing for longer has vanished, and has not received what was sent.
+constexpr Duration kMaxAcknowledgementAge = 1s;
 // Several writes to viewers, so that one distant viewer hardly moves the mean.
 constexpr Bytes kRoundTripAveragingSize = 1_MiB;
 // A path that retransmits less is assumed to lose segments at random.
@@ -35,7 +33,7 @@ TrafficMeter::Flow::Flow(TrafficMeter& meter, int descriptor, const std::string&
       delivered_(meter.direction_ == LinkDirection::kEgress ? statistics_.acknowledged
                                                             : statistics_.received) {
   const std::scoped_lock lock(meter_.mutex_);
-  if (!region.empty()) region_ = &meter_.regions_[region];
+  if (!region.empty()) region_delivered_ = &meter_.delivered_by_region_[region];
   index_ = meter_.flows_.size();
   meter_.flows_.push_back(this);
 }
@@ -46,7 +44,7 @@ TrafficMeter::Flow::~Flow() {
   UpdateDelivered();
   // A viewer that seeks resets its connection, and never acknowledges what was on the link.
   if (meter_.direction_ == LinkDirection::kEgress &&
-      statistics_.acknowledgement_age < kActivityWindow)
+      statistics_.acknowledgement_age < kMaxAcknowledgementAge)
     AddDelivered(std::max(sent - delivered_, statistics_.in_flight));
   meter_.flows_.back()->index_ = index_;
   meter_.flows_[index_] = meter_.flows_.back();
@@ -55,52 +53,15 @@ TrafficMeter::Flow::~Flow() {
 
 TrafficMeter::Reading TrafficMeter::Read() {
   const std::scoped_lock lock(mutex_);
-  if (direction_ == LinkDirection::kIngress) {
-    for (Flow* flow : flows_) flow->UpdateDelivered();
-    return {.delivered = delivered_, .lossy_size = lossy_size_};
-  }
-  const Instant now = ReadClock();
-  BacklogCount count;
-  Duration round_trip_sum{};
-  int active_count = 0;
   for (Flow* flow : flows_) {
     const bool is_written = flow->is_written_.load(std::memory_order_relaxed);
     if (is_written) flow->is_written_ = false;
-    if (is_written || flow->statistics_.has_outstanding_data) {
-      flow->active_time_ = now;
+    if (direction_ == LinkDirection::kIngress || is_written ||
+        flow->statistics_.has_outstanding_data) {
       flow->UpdateDelivered();
-      flow->UpdateBacklog(now);
     }
-    if (now - flow->active_time_ >= kActivityWindow) continue;
-    count.AddConnection(flow->backlog_, now);
-    if (flow->region_) flow->region_->AddActiveFlow(*flow, now);
-    round_trip_sum += flow->statistics_.min_round_trip;
-    ++active_count;
   }
-  Reading reading{delivered_, count.IsLinkBacklogged()};
-  reading.lossy_size = lossy_size_;
-  reading.mean_round_trip = FromSeconds(mean_round_trip_s_);
-  reading.round_trip = round_trip_sum / std::max(active_count, 1);
-  for (auto& [name, region] : regions_) {
-    region.unsent_detector.AddSample(region.unsent_count, std::exchange(region.active_count, 0));
-    reading.is_waiting |= region.unsent_detector.IsMediaWaiting();
-    reading.regions[name] = {region.delivered,
-                             std::exchange(region.in_flight, 0_B),
-                             std::exchange(region.backlog_count, {}).IsPathBacklogged(),
-                             std::exchange(region.unsent_count, 0) > 0,
-                             std::exchange(region.queueing_delay, std::nullopt),
-                             region.unsent_detector.IsMediaWaiting()};
-  }
-  return reading;
-}
-
-void TrafficMeter::RegionTotals::AddActiveFlow(const Flow& flow, Instant now) {
-  backlog_count.AddConnection(flow.backlog_, now);
-  in_flight += flow.statistics_.in_flight;
-  ++active_count;
-  unsent_count += flow.statistics_.has_unsent_data;
-  const Duration delay = flow.statistics_.round_trip - flow.statistics_.min_round_trip;
-  queueing_delay = std::min(delay, queueing_delay.value_or(delay));
+  return {delivered_, delivered_by_region_, lossy_size_, FromSeconds(mean_round_trip_s_)};
 }
 
 void TrafficMeter::Flow::UpdateDelivered() {
@@ -123,19 +84,7 @@ void TrafficMeter::Flow::UpdateDelivered() {
 
 void TrafficMeter::Flow::AddDelivered(Bytes size) {
   meter_.delivered_ += size;
-  if (region_) region_->delivered += size;
-}
-
-void TrafficMeter::Flow::UpdateBacklog(Instant now) {
-  const bool is_limited_by_peer =
-      statistics_.is_peer_window_full ||
-      statistics_.acknowledgement_age >= kMaxAcknowledgementAge + statistics_.min_round_trip;
-  backlog_.AddSample({.time = now,
-                      .written = statistics_.written,
-                      .delivered = statistics_.has_outstanding_data ? statistics_.acknowledged
-                                                                    : statistics_.written,
-                      .round_trip = statistics_.min_round_trip,
-                      .is_limited_by_peer = is_limited_by_peer});
+  if (region_delivered_ != nullptr) *region_delivered_ += size;
 }
 
 // Segments that wait behind a lost one have crossed the link too, but the kernel reports only their

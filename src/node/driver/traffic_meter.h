@@ -2,13 +2,10 @@
 
 #include <atomic>
 #include <map>
-#include <memory>
 #include <mutex>
-#include <optional>
 #include <string>
 #include <vector>
 
-#include "capacity/backlog_detector.h"
 #include "node/core/capacity/capacity_effects.h"
 #include "node/driver/tcp_statistics.h"
 
@@ -17,8 +14,6 @@ namespace wavelength {
 // Counts the bytes that a set of TCP connections deliver in one direction, from the kernel's
 // statistics, so that the threads that own the connections do no accounting. Thread-safe.
 class TrafficMeter {
-  struct RegionTotals;
-
  public:
   // One metered connection. Destroy it before the descriptor is closed and before the meter.
   class Flow {
@@ -37,7 +32,6 @@ class TrafficMeter {
     // These require the lock of the meter's mutex.
     void UpdateDelivered();
     void AddDelivered(Bytes size);
-    void UpdateBacklog(Instant now);
     Bytes EstimateReceived(const TcpStatistics& former) const;
 
     TrafficMeter& meter_;
@@ -47,26 +41,12 @@ class TrafficMeter {
     size_t index_ = 0;
     TcpStatistics statistics_;
     Bytes delivered_;
-    Instant active_time_;
-    BacklogDetector backlog_;
-    RegionTotals* region_ = nullptr;
-  };
-
-  struct RegionReading {
-    Bytes delivered;
-    Bytes in_flight;             // On the active flows.
-    bool is_backlogged = false;  // See BacklogCount::IsPathBacklogged.
-    bool has_unsent_data = false;
-    std::optional<Duration> queueing_delay;  // The least of any active flow.
-    bool is_waiting = false;                 // See UnsentMediaDetector.
+    Bytes* region_delivered_ = nullptr;
   };
 
   struct Reading {
-    Bytes delivered;             // By all flows, including former ones.
-    bool is_backlogged = false;  // Egress only. See BacklogCount::IsLinkBacklogged.
-    std::map<std::string, RegionReading> regions;
-    Duration round_trip{};    // Egress only. The mean of the active flows, without queueing.
-    bool is_waiting = false;  // In any of `regions`.
+    Bytes delivered;  // By all flows, including former ones.
+    std::map<std::string, Bytes> delivered_by_region;
     Bytes lossy_size;  // The part of `delivered` that a flow delivered while it lost segments.
     // Egress only. Of the recently delivered bytes, without queueing.
     Duration mean_round_trip{};
@@ -78,26 +58,13 @@ class TrafficMeter {
   Reading Read();
 
  private:
-  struct RegionTotals {
-    void AddActiveFlow(const Flow& flow, Instant now);
-
-    Bytes delivered;
-    UnsentMediaDetector unsent_detector;
-    // Of the current reading.
-    Bytes in_flight;
-    BacklogCount backlog_count;
-    int active_count = 0;
-    int unsent_count = 0;
-    std::optional<Duration> queueing_delay;
-  };
-
   const LinkDirection direction_;
   std::mutex mutex_;
   std::vector<Flow*> flows_;
   Bytes delivered_;
   Bytes lossy_size_;
   double mean_round_trip_s_ = 0;
-  std::map<std::string, RegionTotals> regions_;
+  std::map<std::string, Bytes> delivered_by_region_;
 };
 
 }  // namespace wavelength

@@ -10,11 +10,10 @@ namespace wavelength {
 
 // The probe protocol consists of little-endian 32-bit words and padding. The node that connects
 // sends a mode byte. After kPush it sends only padding. After kPull it sends sizes, and the peer
-// answers each with the size that it grants, possibly with kSourceBusyFlag, and that much padding.
+// answers each with the size that it grants, and that much padding.
 // kPullForRegion is kPull, with the region of the connecting relay as a short text after the mode.
 // For kForward, see CapacityForwarder.
 enum class ProbeMode : char { kPush = 1, kPull = 2, kPullForRegion = 3, kForward = 4 };
-inline constexpr uint32_t kSourceBusyFlag = 1U << 31;  // Its own link or CPU delays the source.
 inline constexpr Bytes kMaxPaddingRequest = 1_GiB;
 
 // One end of a probe connection, on one executor. Without TLS it never copies padding. One send and

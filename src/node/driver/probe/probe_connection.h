@@ -4,7 +4,6 @@
 #include <memory>
 #include <string>
 
-#include "capacity/link_sample.h"
 #include "net/async_event.h"
 #include "node/driver/probe/padding_socket.h"
 
@@ -23,27 +22,18 @@ class ProbeConnection {
   static Task<> Run(std::shared_ptr<ProbeConnection> connection);
   void Close();
 
-  // Updates status(). Call before each order.
+  // Updates outstanding_size() and is_stalled(). Call before each order.
   void UpdateStatus(Instant now);
-  const PaddingStatus& status() const { return status_; }
-
   void OrderPadding(Bytes size, Instant now);
-  // Orders the least padding whose delay can be observed, unless that much is outstanding.
-  void KeepBusy(Instant now);
 
-  // Whether the network or the peer delays the padding, as of the last UpdateStatus.
-  bool has_overdue_padding() const { return has_overdue_padding_; }
+  // Ordered and not delivered yet.
+  Bytes outstanding_size() const { return outstanding_size_; }
+  // Whether padding is outstanding, and none has been delivered recently.
+  bool is_stalled() const { return is_stalled_; }
   // Whether the peer granted less than the last request.
   bool is_throttled() const { return is_throttled_; }
 
  private:
-  struct Order {
-    Instant time;
-    Bytes size;
-  };
-
-  // Whether padding is overdue. Only a recent order can show that it no longer is.
-  bool UpdateBacklog(Instant now);
   static Task<> ReceiveUntilClosed(std::shared_ptr<ProbeConnection> connection);
   Task<Status> SendOrders();
   Task<Status> ReceiveGrants();
@@ -58,13 +48,11 @@ class ProbeConnection {
   std::deque<Bytes> requests_;  // Not answered yet.
   Bytes unreceived_;            // Of the current grant.
   bool is_throttled_ = false;
-  bool is_source_busy_ = false;
 
-  PaddingStatus status_{.state = PaddingState::kDraining};
-  std::deque<Order> recent_orders_;  // Too recent to have been delivered.
-  uint32_t segment_count_ = 0;       // Delivered, as of the last UpdateStatus.
+  Bytes outstanding_size_;
+  bool is_stalled_ = false;
+  uint32_t segment_count_ = 0;  // Delivered, as of the last UpdateStatus.
   Instant progress_time_;
-  bool has_overdue_padding_ = false;
 };
 
 }  // namespace wavelength

@@ -5,13 +5,13 @@
 namespace wavelength {
 namespace {
 
-// Unless an order asks for all peers, it uses one more connection for each such amount.
+// An order uses one more connection for each such amount.
 constexpr Bytes kSizePerConnection = 2_MiB;
 constexpr Duration kMaxOriginBurstTime = 500ms;  // At the maximum rate: the time between probes.
 constexpr Duration kConnectTimeout = 1s;
 constexpr Duration kReconnectDelay = 250ms;
 
-Bytes GetOutstanding(const ProbeConnection* connection) { return connection->status().outstanding; }
+Bytes GetOutstanding(const ProbeConnection* connection) { return connection->outstanding_size(); }
 
 }  // namespace
 
@@ -36,46 +36,15 @@ void ProbePool::SetPeers(const ProbePeers& peers) {
   }
 }
 
-PaddingStatus ProbePool::UpdateStatus(Instant now) {
-  PaddingStatus total;
-  int responsive_count = 0;
-  int backlogged_count = 0;
-  // Other relays' full links also delay a relay's padding, so only a backlog towards an origin
-  // shows that its own link is the bottleneck.
-  bool has_evidence = !is_relay();
-  for (const auto& slot : slots_) {
-    if (!slot->connection) continue;
-    slot->connection->UpdateStatus(now);
-    const PaddingStatus& status = slot->connection->status();
-    total.state = PaddingState::kStalled;
-    if (status.state == PaddingState::kStalled) continue;
-    ++responsive_count;
-    has_evidence |= slot->is_origin;
-    backlogged_count += status.state == PaddingState::kBacklogged;
-    if (slot->is_origin)
-      total.origin_round_trip = std::max(total.origin_round_trip.value_or(0us), status.round_trip);
-    total.outstanding += status.outstanding;
-    total.round_trip = std::max(total.round_trip, status.round_trip);
-  }
-  if (responsive_count > 0) {
-    const bool is_backlogged = backlogged_count * 3 > responsive_count * 2;
-    if (!is_backlogged) total.state = PaddingState::kDraining;
-    if (is_backlogged && has_evidence) total.state = PaddingState::kBacklogged;
-  }
-  return total;
-}
-
 // Equalizes the outstanding padding, so that each connection gets what it has delivered.
-void ProbePool::OrderPadding(const PaddingOrder& order, Instant now) {
-  if (order.size == 0_B && !order.uses_all_peers) return;
-  std::vector<ProbeConnection*> connections = SelectConnections(order);
-  const std::vector<ProbeConnection*> observed_connections = connections;
+void ProbePool::OrderPadding(Bytes total_size, Instant now) {
+  if (total_size == 0_B) return;
+  std::vector<ProbeConnection*> connections = SelectConnections(total_size, now);
   if (max_origin_rate_ > Rate() && now < origin_resume_time_) {
     std::erase_if(connections, std::bind_front(&ProbePool::IsOrigin, this));
   }
-  if (options_.mode == ProbeMode::kPush) RemoveUnneededRelays(connections);
   std::ranges::sort(connections, {}, GetOutstanding);
-  Bytes total = order.size;
+  Bytes total = total_size;
   size_t count = 0;
   while (count < connections.size() && GetOutstanding(connections[count]) * count < total) {
     total += GetOutstanding(connections[count++]);
@@ -83,25 +52,10 @@ void ProbePool::OrderPadding(const PaddingOrder& order, Instant now) {
   for (ProbeConnection* connection : std::span(connections).first(count)) {
     const Bytes size = total / count - GetOutstanding(connection);
     connection->OrderPadding(size, now);
-    if (options_.on_order) options_.on_order(size);
     if (max_origin_rate_ == Rate() || !IsOrigin(connection)) continue;
     origin_resume_time_ =
         std::max(origin_resume_time_, now - kMaxOriginBurstTime) + size / max_origin_rate_;
   }
-  if (!order.uses_all_peers) return;
-  for (ProbeConnection* connection : observed_connections) connection->KeepBusy(now);
-}
-
-// Pushed padding displaces the reserved media of a relay whose ingress is full. So a relay takes
-// only what no origin can, and nothing while its earlier padding is queued.
-void ProbePool::RemoveUnneededRelays(std::vector<ProbeConnection*>& connections) const {
-  if (std::ranges::none_of(connections, std::bind_front(&ProbePool::IsOrigin, this))) return;
-  const bool has_ready_origin = std::ranges::any_of(connections, [this](const auto* connection) {
-    return IsOrigin(connection) && !connection->has_overdue_padding();
-  });
-  std::erase_if(connections, [&](const ProbeConnection* connection) {
-    return !IsOrigin(connection) && (has_ready_origin || connection->has_overdue_padding());
-  });
 }
 
 bool ProbePool::IsOrigin(const ProbeConnection* connection) const {
@@ -130,12 +84,14 @@ Task<> ProbePool::KeepConnected(std::shared_ptr<Slot> slot) {
   }
 }
 
-std::vector<ProbeConnection*> ProbePool::SelectConnections(const PaddingOrder& order) {
+std::vector<ProbeConnection*> ProbePool::SelectConnections(Bytes size, Instant now) {
   std::vector<ProbeConnection*> preferred;
   std::vector<ProbeConnection*> responsive;
   for (const auto& slot : slots_) {
     ProbeConnection* connection = slot->connection;
-    if (connection == nullptr || connection->status().state == PaddingState::kStalled) continue;
+    if (connection == nullptr) continue;
+    connection->UpdateStatus(now);
+    if (connection->is_stalled()) continue;
     responsive.push_back(connection);
     // No media enters an origin, so padding that is pushed there delays none. Padding that is
     // pulled from an origin takes capacity from the media on the shared links.
@@ -143,11 +99,10 @@ std::vector<ProbeConnection*> ProbePool::SelectConnections(const PaddingOrder& o
     if (is_push ? slot->is_origin : !slot->is_origin && !connection->is_throttled())
       preferred.push_back(connection);
   }
-  if (order.uses_all_peers || preferred.empty()) return responsive;
+  if (preferred.empty()) return responsive;
   std::ranges::rotate(slots_, slots_.begin() + 1);
   std::ranges::stable_sort(preferred, {}, GetOutstanding);
-  preferred.resize(
-      std::min(preferred.size(), 1 + static_cast<size_t>(order.size / kSizePerConnection)));
+  preferred.resize(std::min(preferred.size(), 1 + static_cast<size_t>(size / kSizePerConnection)));
   return preferred;
 }
 

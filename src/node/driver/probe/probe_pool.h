@@ -14,9 +14,8 @@ struct ProbePoolOptions {
   Executor executor;
   ProbeMode mode = ProbeMode::kPush;
   NodeCredentials credentials;
-  TrafficMeter* meter = nullptr;        // Must outlive the pool.
-  std::string region;                   // Of this node. Empty for an origin.
-  std::function<void(Bytes)> on_order;  // Optional. Gets the size of the padding of each order.
+  TrafficMeter* meter = nullptr;  // Must outlive the pool.
+  std::string region;             // Of this node. Empty for an origin.
 };
 
 // The connections that carry the padding of one link's probes. Used on one executor, which must
@@ -30,9 +29,8 @@ class ProbePool {
   // Limits the mean rate of the padding on connections to origins. 0 is no limit.
   void SetMaxOriginRate(Rate rate) { max_origin_rate_ = rate; }
 
-  // Call before each order.
-  PaddingStatus UpdateStatus(Instant now);
-  void OrderPadding(const PaddingOrder& order, Instant now);
+  // Divides `total_size` among the connections that are not stalled.
+  void OrderPadding(Bytes total_size, Instant now);
 
  private:
   struct Slot {
@@ -46,8 +44,7 @@ class ProbePool {
   bool is_relay() const { return !options_.region.empty(); }
   std::string GetMeteredRegion(const pb::NodeHello& peer) const;
   Task<> KeepConnected(std::shared_ptr<Slot> slot);
-  std::vector<ProbeConnection*> SelectConnections(const PaddingOrder& order);
-  void RemoveUnneededRelays(std::vector<ProbeConnection*>& connections) const;
+  std::vector<ProbeConnection*> SelectConnections(Bytes size, Instant now);
   bool IsOrigin(const ProbeConnection* connection) const;
 
   const ProbePoolOptions options_;

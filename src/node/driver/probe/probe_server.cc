@@ -6,13 +6,6 @@ namespace wavelength {
 namespace {
 
 constexpr Duration kModeTimeout = 5s;
-constexpr Duration kMaxRequestAge = 10ms;
-
-// Whether this thread was late in reading a request. The peer must not blame its ingress for that.
-bool IsReadLate(int descriptor) {
-  return GetUnreadSize(descriptor) > 0_B ||
-         ReadTcpStatistics(descriptor).received_data_age > kMaxRequestAge;
-}
 
 }  // namespace
 
@@ -48,33 +41,20 @@ void ProbeServer::SetEgressRates(Rate limit, Rate idle_rate) {
 Task<Status> ProbeServer::ServePulls(PaddingSocket& socket) {
   while (true) {
     WL_CO_ASSIGN_OR_RETURN(const uint32_t requested, co_await socket.ReceiveWord());
-    uint32_t reply = GrantPadding(std::min(Bytes(requested), kMaxPaddingRequest));
-    if (IsReadLate(socket.descriptor())) reply |= kSourceBusyFlag;
-    Bytes granted(reply & ~kSourceBusyFlag);
-    WL_CO_RETURN_IF_ERROR(co_await socket.SendWord(reply));
+    Bytes granted = GrantPadding(std::min(Bytes(requested), kMaxPaddingRequest));
+    WL_CO_RETURN_IF_ERROR(co_await socket.SendWord(granted.count()));
     WL_CO_RETURN_IF_ERROR(co_await socket.SendPadding(granted));
   }
 }
 
-void ProbeServer::AddOwnPadding(Bytes size) {
+Bytes ProbeServer::GrantPadding(Bytes requested) {
   const std::scoped_lock lock(mutex_);
   const Instant now = ReadClock();
-  CountMedia(now);
-  budget_.AddOwnTraffic(size, now);
-}
-
-void ProbeServer::CountMedia(Instant now) {
-  if (media_pacer_ == nullptr) return;
-  const Bytes total = media_pacer_->GetConsumedSize();
-  budget_.AddOwnTraffic(total - std::exchange(counted_media_, total), now);
-}
-
-uint32_t ProbeServer::GrantPadding(Bytes requested) {
-  const std::scoped_lock lock(mutex_);
-  const Instant now = ReadClock();
-  CountMedia(now);
-  const PaddingBudget::Grant grant = budget_.GrantPadding(requested, now);
-  return static_cast<uint32_t>(grant.size.count()) | (grant.is_busy ? kSourceBusyFlag : 0);
+  if (media_pacer_ != nullptr) {
+    const Bytes total = media_pacer_->GetConsumedSize();
+    budget_.AddOwnTraffic(total - std::exchange(counted_media_, total), now);
+  }
+  return budget_.GrantPadding(requested, now);
 }
 
 }  // namespace wavelength

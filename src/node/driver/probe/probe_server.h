@@ -1,6 +1,5 @@
 #pragma once
 
-#include <atomic>
 #include <mutex>
 
 #include "capacity/padding_budget.h"
@@ -25,14 +24,10 @@ class ProbeServer {
   // Makes the grants yield at once to the media of `pacer`, which must outlive the connections.
   // Call before the first connection.
   void YieldToMedia(LinkPacer& pacer) { media_pacer_ = &pacer; }
-  // Counts the padding that this node pushes.
-  void AddOwnPadding(Bytes size);
 
  private:
   Task<Status> ServePulls(PaddingSocket& socket);
-  // Returns the word that answers a request.
-  uint32_t GrantPadding(Bytes requested);
-  void CountMedia(Instant now);  // Requires the lock of mutex_.
+  Bytes GrantPadding(Bytes requested);
 
   TrafficMeter& egress_meter_;
   TrafficMeter& ingress_meter_;
