@@ -36,6 +36,7 @@ void TitleRegistry::Put(PlacedTitle placed) {
   titles_by_version_[title.version()] = shared;
   titles_by_id_[title.id()] = {shared, std::move(document)};
   hashed_titles_by_id_[title.id()] = shared;
+  rights_.SetCurrent(title.id(), /*is_current=*/true);
   SetDamaged(title.version(), !shared->damaged_origins.empty());
 }
 
@@ -90,6 +91,7 @@ void TitleRegistry::RemoveIfCurrent(uint64_t version) {
   const auto current = titles_by_id_.find(known->second->title->id());
   if (current != titles_by_id_.end() && current->second.placed == known->second) {
     hashed_titles_by_id_.erase(current->first);
+    rights_.SetCurrent(current->first, /*is_current=*/false);
     titles_by_id_.erase(current);
   }
 }
@@ -150,34 +152,24 @@ bool TitleRegistry::HasTitle(std::string_view id) const {
 
 void TitleRegistry::SetRights(const std::string& id, const TitleRights& rights) {
   const std::unique_lock lock(mutex_);
-  const auto entry = rights_by_id_.find(id);
-  const TitleRights former = entry == rights_by_id_.end() ? TitleRights() : *entry->second;
-  if (rights == former) return;
-  if (former.available_until) window_ends_.erase(window_ends_.find(*former.available_until));
-  if (rights.available_until) window_ends_.insert(*rights.available_until);
-  rights_by_id_.erase(id);
-  if (rights != TitleRights()) rights_by_id_[id] = std::make_shared<const TitleRights>(rights);
-  ++rights_change_count_;
+  if (rights_.SetRights(id, rights, hashed_titles_by_id_.contains(id))) ++rights_change_count_;
 }
 
 std::shared_ptr<const TitleRights> TitleRegistry::FindRights(const std::string& id) const {
   if (rights_change_count_ == 0) return nullptr;
   const std::shared_lock lock(mutex_);
-  const auto entry = rights_by_id_.find(id);
-  return entry == rights_by_id_.end() ? nullptr : entry->second;
+  return rights_.FindRights(id);
 }
 
 bool TitleRegistry::HasWindowEnd(Duration after, Duration until) const {
   const std::shared_lock lock(mutex_);
-  const auto end = window_ends_.upper_bound(after);
-  return end != window_ends_.end() && *end <= until;
+  return rights_.HasWindowEnd(after, until);
 }
 
 bool TitleRegistry::IsExcluded(const TitleQuery& query, const std::string& id) const {
   if (std::ranges::binary_search(query.excluded_ids, id)) return true;
-  if (!query.accepts_rights) return false;
-  const auto entry = rights_by_id_.find(id);
-  return entry != rights_by_id_.end() && !query.accepts_rights(*entry->second);
+  const auto rights = query.rights_filter ? rights_.FindRights(id) : nullptr;
+  return rights && !query.rights_filter->Accepts(*rights);
 }
 
 void TitleRegistry::VisitTitles(const TitleQuery& query, auto visit) const {
@@ -191,7 +183,7 @@ void TitleRegistry::VisitTitles(const TitleQuery& query, auto visit) const {
         (loaded != titles_by_id_.end() && !precedes(unloaded->first, loaded->first));
     const auto& [id, title] = is_loaded_next ? *loaded++ : *unloaded;
     if (unloaded != unloaded_end && unloaded->first == id) ++unloaded;
-    if (!IsExcluded(query, id) && !visit(title)) return;
+    if (!visit(title)) return;
   }
 }
 
@@ -203,21 +195,23 @@ TitlePage TitleRegistry::ListTitles(const TitleQuery& query) const {
     if (index++ >= query.offset) page.titles.push_back(title.placed);
   };
   const auto is_page_full = [&] { return page.titles.size() == query.limit; };
+  const auto is_excluded = [&](const CurrentTitle& title) {
+    return IsExcluded(query, title.placed->title->id());
+  };
   const std::shared_lock lock(mutex_);
   if (search.empty()) {
     page.total_count = titles_by_id_.size();
-    for (const std::string& id : query.excluded_ids) page.total_count -= titles_by_id_.count(id);
-    for (const auto& [id, rights] : rights_by_id_) {
-      if (!query.accepts_rights) break;
-      page.total_count -= !query.accepts_rights(*rights) && hashed_titles_by_id_.contains(id) &&
-                          !std::ranges::binary_search(query.excluded_ids, id);
+    if (query.rights_filter) page.total_count -= rights_.CountRejectedTitles(*query.rights_filter);
+    const TitleQuery rights_query{.rights_filter = query.rights_filter};
+    for (const std::string& id : query.excluded_ids) {
+      page.total_count -= titles_by_id_.contains(id) && !IsExcluded(rights_query, id);
     }
     for (const auto& [id, title] : unloaded_titles_by_id_) {
       if (!query.includes_unloaded) break;
       page.total_count += !IsExcluded(query, id) && !hashed_titles_by_id_.contains(id);
     }
     VisitTitles(query, [&](const CurrentTitle& title) {
-      if (!is_page_full()) add_to_page(title);
+      if (!is_page_full() && !is_excluded(title)) add_to_page(title);
       return !is_page_full();
     });
     return page;
@@ -225,8 +219,8 @@ TitlePage TitleRegistry::ListTitles(const TitleQuery& query) const {
 
   std::map<SearchRank, std::vector<const CurrentTitle*>> matches;
   VisitTitles(query, [&](const CurrentTitle& title) {
-    if (const auto rank = search.RankDocument(title.search_document))
-      matches[*rank].push_back(&title);
+    const auto rank = search.RankDocument(title.search_document);
+    if (rank && !is_excluded(title)) matches[*rank].push_back(&title);
     return true;
   });
   for (const CurrentTitle* title : std::views::join(std::views::values(matches))) {

@@ -1,7 +1,6 @@
 #pragma once
 
 #include <atomic>
-#include <functional>
 #include <map>
 #include <memory>
 #include <optional>
@@ -12,9 +11,9 @@
 #include <unordered_map>
 #include <vector>
 
+#include "catalog/rights_table.h"
 #include "catalog/search_text.h"
 #include "catalog/title.h"
-#include "catalog/title_rights.h"
 
 namespace wavelength {
 
@@ -50,8 +49,7 @@ struct TitleQuery {
   size_t limit = 50;
   std::vector<std::string> excluded_ids;  // Sorted.
   bool includes_unloaded = false;         // The unloaded versions of IDs that have no loaded one.
-  // If set, it selects among the titles that have rights. It must not call the registry.
-  std::function<bool(const TitleRights&)> accepts_rights;
+  std::optional<RightsFilter> rights_filter;  // Absent: rights exclude no title.
 };
 
 struct TitlePage {
@@ -123,7 +121,8 @@ class TitleRegistry {
     SearchDocument search_document;
   };
 
-  // Calls visit(title) in the order of the IDs until it returns false. Requires a lock of mutex_.
+  // Calls visit(title) in the order of the IDs, also for excluded ones, until it returns false.
+  // Requires a lock of mutex_.
   void VisitTitles(const TitleQuery& query, auto visit) const;
   // Requires a lock of mutex_.
   bool IsExcluded(const TitleQuery& query, const std::string& id) const;
@@ -134,8 +133,7 @@ class TitleRegistry {
   std::atomic<uint64_t> damage_change_count_ = 0;
   std::atomic<uint64_t> rights_change_count_ = 0;
   mutable std::shared_mutex mutex_;
-  std::unordered_map<std::string, std::shared_ptr<const TitleRights>> rights_by_id_;
-  std::multiset<Duration> window_ends_;
+  RightsTable rights_;
   std::set<uint64_t> damaged_versions_;
   std::map<std::string, std::set<std::string>> other_spellings_by_nfc_id_;
   std::map<std::string, CurrentTitle, NaturalOrder> unloaded_titles_by_id_;

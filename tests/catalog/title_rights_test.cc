@@ -46,20 +46,25 @@ TEST(TitleRightsTest, ReadsTerritoryNames) {
 TEST(TitleRightsTest, ListsAndCountsOnlyTheAcceptedTitles) {
   TitleRegistry registry;
   uint64_t version = 0;
-  for (const char* id : {"film-1", "film-2", "film-3", "film-4", "film-5"}) {
+  for (const char* id :
+       {"film-1", "film-2", "film-3", "film-4", "abroad", "expired", "retired", "film-5"}) {
     const PlacedTitle placed{std::make_shared<Title>(
         TitleIndexEntry{.metadata = {.id = id}, .version = ++version}, WordSpan(), nullptr)};
-    version < 5 ? registry.Put(placed) : registry.PutUnloaded(placed);
+    version < 8 ? registry.Put(placed) : registry.PutUnloaded(placed);
   }
   for (const char* id : {"film-1", "film-2", "film-5", "removed"}) registry.SetRights(id, {10s});
-  registry.SetRights("film-3", {5s});
+  registry.SetRights("film-3", {5s, 6s, {"at", "de"}});
+  registry.SetRights("film-4", {10s});
+  registry.SetRights("film-4", {});
+  registry.SetRights("abroad", {.territories = {"at"}});
+  for (const char* id : {"expired", "retired"}) registry.SetRights(id, {.available_until = 5s});
+  registry.Erase(7);
   for (const char* search_text : {"", "film"}) {
-    const TitlePage page = registry.ListTitles(
-        {.search_text = search_text,
-         .limit = 1,
-         .excluded_ids = {"film-2"},
-         .includes_unloaded = true,
-         .accepts_rights = [](const TitleRights& rights) { return !rights.IsEmbargoed(5s); }});
+    const TitlePage page = registry.ListTitles({.search_text = search_text,
+                                                .limit = 1,
+                                                .excluded_ids = {"film-2"},
+                                                .includes_unloaded = true,
+                                                .rights_filter = RightsFilter{{"de"}, 5s}});
     EXPECT_EQ(page.titles.at(0)->title->id(), "film-3");
     EXPECT_EQ(page.total_count, 2);
   }

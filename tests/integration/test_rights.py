@@ -6,13 +6,14 @@ import hmac
 import http.client
 import json
 import re
+import shutil
 import time
 from urllib.parse import quote, urlsplit
 
 import pytest
 
 from api_support import get_reason, write_trace
-from harness import Response, wait_until
+from harness import Response, run_wavelength, wait_until
 from media_support import generate_clip
 from site_support import Site, sign_viewer_token
 
@@ -23,14 +24,18 @@ REGIONS = ("north", "south")
 NODES = ("controller-0", "controller-1", "controller-2", "relay-0", "relay-1")
 
 
+def trust_proxy(text):
+    text = re.sub(r"(?m)^trusted_proxies = .*\n", "", text)
+    return text.replace("[http]", f'[http]\ntrusted_proxies = ["{PROXY}"]')
+
+
 def configure_rights(text):
     text = re.sub(r"(?ms)^\[\[region\]\].*?(?=^\[)", "", text)
     regions = iter(REGIONS)
     text = re.sub(r"(?m)^region = .*", lambda _: f'region = "{next(regions)}"', text)
-    text = re.sub(r"(?m)^(shard|trusted_proxies) = .*\n", "", text)
+    text = re.sub(r"(?m)^shard = .*\n", "", text)
     text = text.replace('name = "controller-2"', 'name = "controller-2"\nshard = 1')
-    text = text.replace("[http]", f'[http]\ntrusted_proxies = ["{PROXY}"]')
-    return text + """
+    return trust_proxy(text) + """
         [[region]]
         name = "north"
         [[region]]
@@ -78,9 +83,11 @@ def send_from(site, address, url, method="GET", body=None, headers=None, token=N
 
 
 def request_play(site, address, title, node="controller-0", region="north", **options):
+    body = {"title": title, "buffer_bytes": 4 << 20} | ({"region": region} if region else {})
+
     def send_play():
-        response = send_from(site, address, site.get_url(node) + "/v1/streams", "POST",
-                             {"title": title, "buffer_bytes": 4 << 20, "region": region}, **options)
+        response = send_from(site, address, site.get_url(node) + "/v1/streams", "POST", body,
+                             **options)
         return response.status not in (202, 503) and response
     return wait_until(send_play)
 
@@ -123,6 +130,17 @@ def test_window_applies_to_every_url_and_changes_without_a_file(site):
     site.run_command("pin", "premiere", "--undo")
     wait_until(lambda: {"title_not_yet_available", "title_expired"} <= {
         event["reason"] for event in site.list_events("--type", "refusal")})
+    wait_until(lambda: ("rights", "title_expired", INSIDE) in {
+        (event["token"], event.get("reason"), event.get("address"))
+        for event in site.list_events("--type", "token_refusal")})
+    token_file = site.root / "viewer_token"
+    token_file.write_text(sign_viewer_token(site.read_secret("viewer_key"), "box"))
+    player = site.run_command("play", "premiere", "--output", "/dev/null", "--viewer-token-file",
+                              token_file, check=False)
+    assert player.returncode == 1 and "was available until" in player.stderr
+    events = site.list_events("--viewer", "box")
+    assert {event["reason"] for event in events} == {"title_expired"}
+    assert len(events) <= 2  # A play can be hedged, but is not repeated.
 
 
 def test_viewer_finishes_after_the_window_but_cannot_start_again(site):
@@ -219,6 +237,34 @@ def test_reload_replaces_the_addresses_unless_the_file_is_invalid(site):
     assert [send_from(site, address, url).status for address in (INSIDE, OUTSIDE)] == [403, 200]
     site.install_files("controller-0")
     site.reload_node("controller-0")
+
+
+def test_node_does_not_start_without_its_territory_file(site):
+    for name in ("controller-1", "relay-0"):
+        directory = shutil.copytree(site.get_machine_directory(name), site.root / f"copy-{name}")
+        (directory / "home.txt").unlink()
+        result = run_wavelength(site.nodes[name]["role"], "--name", name,
+                                "--config", directory / "cluster.toml", check=False)
+        assert result.returncode == 1 and 'territory "home"' in result.stderr, result.stderr
+
+
+def test_stream_limit_counts_the_addresses_that_a_trusted_proxy_states(tmp_path):
+    with contextlib.ExitStack() as stack:
+        site = Site(tmp_path, stack, {"store": 1, "controller": 2, "origin": 1, "relay": 1})
+        site.edit_configuration(lambda text: re.sub(
+            r"max_streams_per_viewer = \d+", "max_streams_per_viewer = 1",
+            trust_proxy(text).replace('viewer_token_key_file = "viewer_key"', "")))
+        site.start_nodes()
+        ingest_title(site, "film")
+        for node, address, forwarded_address, expected_status in (
+                ("controller-0", PROXY, "192.0.2.1", 201),
+                ("controller-1", PROXY, "192.0.2.2", 201),
+                ("relay-0", PROXY, "192.0.2.3", 201), ("relay-0", PROXY, "192.0.2.1", 429),
+                ("relay-0", OUTSIDE, "192.0.2.4", 201), ("controller-0", OUTSIDE, "192.0.2.5", 429),
+                ("relay-0", PROXY, "unknown", 400)):
+            response = request_play(site, address, "film", node, region=None,
+                                    headers={"X-Forwarded-For": forwarded_address})
+            assert response.status == expected_status, (node, forwarded_address, response.body)
 
 
 def test_viewer_page_explains_an_embargo_and_a_territory(site, browser):

@@ -38,8 +38,10 @@ function describeEvent(event) {
       return `${event.link}: limit ${event.limit_bps ? formatRate(event.limit_bps) : "unknown"}`;
     case "publication":
       return event.action;
-    case "token_refusal":
-      return `${event.count} × ${event.token} token ${event.reason ?? ""} ${event.address ?? ""}`;
+    case "token_refusal": {
+      const subject = event.token === "rights" ? "rights" : `${event.token} token`;
+      return `${event.count} × ${subject} ${event.reason ?? ""} ${event.address ?? ""}`;
+    }
     case "operator":
       return `${formatIdentifier(event.kind)} ${event.target}: ${event.enabled ? "on" : "off"}`;
     default:

@@ -35,11 +35,6 @@ std::optional<Problem> CheckViewerScope(const std::string& title_id, const Title
   return std::nullopt;
 }
 
-bool IsListed(const TitleRights& rights, const ViewerScope& scope, Duration unix_time) {
-  return !rights.IsEmbargoed(unix_time) && !rights.HasExpired(unix_time) &&
-         rights.MatchTerritory(scope.territories);
-}
-
 bool RequestsMedia(const StreamCall& call) {
   switch (call.kind) {
     case StreamCallKind::kPause:

@@ -17,8 +17,6 @@ std::optional<Problem> CheckTitleAccess(const std::string& title_id, const Title
 // The part of that which concerns the viewer, and also applies to the calls about a stream.
 std::optional<Problem> CheckViewerScope(const std::string& title_id, const TitleRights* rights,
                                         const ViewerScope& scope);
-// Whether CheckTitleAccess permits the title to a scope without title_ids.
-bool IsListed(const TitleRights& rights, const ViewerScope& scope, Duration unix_time);
 
 // Whether `call` can lead to media, or to a media token.
 bool RequestsMedia(const StreamCall& call);

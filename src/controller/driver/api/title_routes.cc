@@ -55,10 +55,14 @@ ViewerScope LocateViewer(const ApiContext& context, const ServerRequest& request
   return {context.viewer_authorizer.ListTerritories(request.peer_ip)};
 }
 
-std::optional<Problem> CheckRights(const ApiContext& context, const std::string& title_id,
-                                   const ViewerScope& scope) {
-  return CheckTitleAccess(title_id, context.titles.registry().FindRights(title_id).get(), scope,
-                          ReadUnixTime());
+// Reports a refusal.
+std::optional<Problem> CheckRights(const ApiContext& context, const ServerRequest& request,
+                                   const std::string& title_id, const ViewerScope& scope,
+                                   const std::string& viewer = {}) {
+  std::optional<Problem> problem = CheckTitleAccess(
+      title_id, context.titles.registry().FindRights(title_id).get(), scope, ReadUnixTime());
+  if (problem) context.viewer_authorizer.ReportRightsRefusal(*problem, request.peer_ip, viewer);
+  return problem;
 }
 
 void AddRights(const TitleRights& rights, json::object& title) {
@@ -101,10 +105,7 @@ Result<HttpResponse> ListTitles(const ApiContext& context, const ServerRequest& 
   query.limit = limit.value_or(query.limit);
   query.excluded_ids = context.settings.ListTargets(pb::OperatorRecord::TAKE_DOWN_TITLE);
   if (!IsFromOperator(context, request)) {
-    query.accepts_rights = [scope = LocateViewer(context, request),
-                            unix_time = ReadUnixTime()](const TitleRights& rights) {
-      return IsListed(rights, scope, unix_time);
-    };
+    query.rights_filter = {LocateViewer(context, request).territories, ReadUnixTime()};
   }
   const TitlePage page = context.titles.registry().ListTitles(query);
   json::array titles;
@@ -173,8 +174,10 @@ Result<HttpResponse> GetSubtitles(const ApiContext& context, const ServerRequest
                                   const PlacedTitle& placed) {
   if (!IsFromOperator(context, request)) {
     ViewerScope scope = LocateViewer(context, request);
-    WL_RETURN_IF_ERROR(context.viewer_authorizer.AuthorizeViewer(request, request.peer_ip, scope));
-    if (const auto problem = CheckRights(context, placed.title->id(), scope))
+    WL_ASSIGN_OR_RETURN(const std::optional<std::string> viewer,
+                        context.viewer_authorizer.AuthorizeViewer(request, request.peer_ip, scope));
+    if (const auto problem =
+            CheckRights(context, request, placed.title->id(), scope, viewer.value_or("")))
       return EncodeProblem(*problem);
   }
   const std::string& name = request.path_parameters[1];
@@ -219,7 +222,8 @@ void AddTitleRoutes(HttpRouter& router, const ApiContext& context) {
       const bool is_current = ReadClock() < titles.GetRegistryExpiry();
       if (const auto placed = FindTitle(titles.registry(), id, request)) {
         const std::optional<Problem> problem =
-            is_operator ? std::nullopt : CheckRights(context, id, LocateViewer(context, request));
+            is_operator ? std::nullopt
+                        : CheckRights(context, request, id, LocateViewer(context, request));
         return problem ? EncodeProblem(*problem) : respond(request, *placed);
       }
       WL_RETURN_IF_ERROR(titles.CheckReady());

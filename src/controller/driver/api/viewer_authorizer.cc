@@ -1,6 +1,7 @@
 #include "controller/driver/api/viewer_authorizer.h"
 
 #include "net/secret_files.h"
+#include "protocol/api_codec.h"
 
 namespace wavelength {
 
@@ -35,6 +36,12 @@ Result<std::optional<std::string>> ViewerAuthorizer::AuthorizeViewer(const HttpR
     for (std::string& id : *scope.title_ids) id = titles_.ResolveId(std::move(id));
   }
   return std::move(token->viewer);
+}
+
+void ViewerAuthorizer::ReportRightsRefusal(const Problem& problem, const std::string& client_ip,
+                                           const std::string& viewer) const {
+  events_.ReportTokenRefusal("rights", std::string(GetReasonName(problem.reason)).c_str(),
+                             client_ip, viewer);
 }
 
 }  // namespace wavelength

@@ -31,6 +31,9 @@ class ViewerAuthorizer {
   Result<std::optional<std::string>> AuthorizeViewer(const HttpRequest& request,
                                                      const std::string& client_ip,
                                                      ViewerScope& scope) const;
+  // For a request that a title's rights forbid, and that the leader does not see.
+  void ReportRightsRefusal(const Problem& problem, const std::string& client_ip,
+                           const std::string& viewer) const;
 
  private:
   ViewerTokenKey key_;

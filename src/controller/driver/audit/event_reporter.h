@@ -25,7 +25,8 @@ class EventReporter {
   void ReportPublication(const std::string& title_id, uint64_t version);
   // Blocks until the events that were reported before the call are in the log, or fails.
   Status WaitUntilLogged();
-  // `token` is "viewer" or "operator", and `reason` is "missing", "invalid" or "expired".
+  // `token` is "viewer" or "operator", and `reason` is "missing", "invalid" or "expired". Or
+  // `token` is "rights", for a title's details or subtitles, and `reason` is that of the response.
   void ReportTokenRefusal(const char* token, const char* reason, const std::string& address,
                           const std::string& viewer = {});
 
