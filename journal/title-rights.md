@@ -51,9 +51,23 @@ The leader sweeps its streams only if rights have changed or a window has ended,
 A lookup for each request would keep the file mapped. An updater that overwrites it in place then crashes the node, and damage appears only when a viewer hits it. The node instead visits every network once, through
 libmaxminddb's lookups, and keeps sorted ranges. That also finds a country code that no network has, such as `UK`.
 
+A generated database of 1,048,576 IPv4 networks in 250 countries loads in 0.39 to 0.42 s, and a lookup with its parsing takes 0.3 µs. 1.5 million random addresses all gave the same answer as `MMDB_lookup_string`.
+
+## The title list
+
+Each page states the total count, which depends on the time and the viewer's territories. CPU time of one query, in three runs on a loaded machine, with 60,000 titles that all have rights:
+
+| Design | First page | A search with 1,566 results |
+|---|---|---|
+| No filter | 0.002 ms | 2.4 to 3.4 ms |
+| A predicate on each title's rights, through the hash table | 13 to 15 ms | 25 to 27 ms |
+| **Windows in an array for the count; a search looks up only its matches** | 0.16 to 0.18 ms | 2.9 to 3.1 ms |
+
 ## Not done
 
 - The whole-cluster simulation has no addresses or windows. `tests/controller/core/rights_test.cc` runs the real cores on a virtual clock, with takeovers, clock errors and queues.
 - No commercial database was available, so the tests write their own.
+- A relay's refusal of a signed URL is not in the audit record, and a `token_refusal` event for details or subtitles lacks the title.
+- A standby that regains the store can take over before its next poll of the title records, and then applies outdated rights for up to 250 ms, as it does a removal.
 - A `publication` event does not show the rights. The controller's log does, for a change without a file.
 - Daily hours for youth protection, and titles that need an entitlement even with an unrestricted token.

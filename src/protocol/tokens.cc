@@ -140,11 +140,10 @@ std::string SignMediaToken(const Signer& signer, const MediaToken& token, std::s
 
 std::optional<MediaToken> VerifyMediaToken(const Signer& signer, std::string_view text,
                                            std::string_view relay) {
-  const MediaToken token{
-      .stream_id = ParseHexWordAt(text, 0).value_or(0),
-      .generation = ParseHexWordAt(text, 1).value_or(0),
-      .expiry = Duration(ParseHexWordAt(text, 2).value_or(0)),
-      .territory = std::string(text.substr(std::min(text.size(), kMediaTokenLength)))};
+  MediaToken token{.stream_id = ParseHexWordAt(text, 0).value_or(0),
+                   .generation = ParseHexWordAt(text, 1).value_or(0),
+                   .expiry = Duration(ParseHexWordAt(text, 2).value_or(0)),
+                   .territory = std::string(text.substr(std::min(text.size(), kMediaTokenLength)))};
   const auto sign = [&](const Signer& key) { return SignMediaToken(key, token, relay); };
   if (!signer.HasSigned(text, sign)) return std::nullopt;
   return token;

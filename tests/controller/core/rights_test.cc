@@ -1,5 +1,6 @@
 #include <gtest/gtest.h>
 
+#include "base/random.h"
 #include "controller/core/calls/rights_policy.h"
 #include "tests/controller/core/scripted_shard.h"
 
@@ -112,6 +113,46 @@ TEST(RightsTest, QueuedPlayIsNotAdmittedAfterTheWindow) {
     EXPECT_EQ(shard.controllers[0].CountChanges(pb::CAUSE_TITLE_EXPIRED), 1);
     shard.RunFor(2s);
     EXPECT_EQ(shard.HasReservations(), !frees_capacity);
+  }
+}
+
+// The expected answers come from the test's own copy of the window.
+TEST(RightsTest, RandomWindowsAndTakeoversAdmitAndEndOnlyTheRightStreams) {
+  for (uint64_t seed = 0; seed < 10; ++seed) {
+    SCOPED_TRACE(seed);
+    Random random(seed);
+    ScriptedShard shard;
+    size_t leader = 0;
+    std::vector<StreamId> ids;
+    for (StreamId id = 1; id <= 30; ++id) {
+      // Each bound is at least 100 s from the times at which its effect changes.
+      constexpr std::array<Duration, 5> kOffsets{-2000s, -1000s, -300s, 1000s, 2000s};
+      const size_t first_index = random.DrawIndex(4);
+      const size_t last_index = first_index + 1 + random.DrawIndex(4 - first_index);
+      const Duration start = kOffsets.at(first_index);
+      const Duration end = kOffsets.at(last_index);
+      shard.titles().SetRights("title-0", {shard.GetUnixTime() + start, shard.GetUnixTime() + end});
+      if (random.DrawBernoulli(0.2)) {
+        shard.RestartController(std::exchange(leader, 1 - leader));
+        shard.controllers[1 - leader].is_paused = true;
+        shard.RunFor(1s);
+        shard.controllers[1 - leader].is_paused = false;
+      }
+      shard.RunFor(1100ms);
+
+      std::optional<ProblemReason> expected;
+      if (start > 0s) expected = kTitleNotYetAvailable;
+      if (end < 0s) expected = kTitleExpired;
+      const bool may_finish = start < 0s && end > -2 * kTitleDuration;
+      for (const StreamId earlier_id : ids) {
+        ASSERT_EQ(
+            GetReason(shard.ExecuteCall({.kind = kHeartbeat, .stream_id = earlier_id}, leader)),
+            may_finish ? std::nullopt : expected);
+      }
+      if (!may_finish) ids.clear();
+      ASSERT_EQ(GetReason(shard.ExecuteCall(MakePlayCall(id), leader)), expected);
+      if (!expected) ids.push_back(id);
+    }
   }
 }
 
