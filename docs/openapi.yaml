@@ -22,7 +22,7 @@ paths:
           application/json:
             schema:
               type: object
-              required: [title, buffer_bytes]
+              required: [title]
               additionalProperties: false
               properties:
                 title: {type: string}
@@ -33,6 +33,8 @@ paths:
                 max_wait_s: {type: number, minimum: 0}
                 viewer: {type: [string, integer], maxLength: 256}
                 stock_player: {type: boolean}
+                format: {enum: [ts, hls], default: ts}
+                window_s: {type: number, minimum: 8, default: 28}
                 sequence: {type: integer, minimum: 0}
       responses:
         "201": {$ref: "#/components/responses/Stream"}
@@ -185,6 +187,24 @@ paths:
         - {name: reconnects, in: query, schema: {enum: [0, 1]}}
       responses:
         "302": {description: Sets a cookie; Location is a signed URL on a relay}
+        default: {$ref: "#/components/responses/Problem"}
+  /v1/titles/{id}/master.m3u8:
+    get:
+      summary: Play in an HLS player
+      parameters:
+        - $ref: "#/components/parameters/id"
+        - {name: region, in: query, schema: {type: string}}
+        - {name: buffer_bytes, in: query, schema: {type: integer, default: 4194304}}
+        - {name: window_s, in: query, schema: {type: number, minimum: 8, default: 28}}
+        - {name: position_s, in: query, schema: {type: number}}
+        - {name: max_rate_bps, in: query, schema: {type: integer}}
+        - {name: max_wait_s, in: query, schema: {type: number}}
+        - {name: viewer, in: query, schema: {type: string}}
+        - {name: token, in: query, schema: {type: string}}
+      responses:
+        "200":
+          description: The master playlist of an admitted stream
+          content: {application/vnd.apple.mpegurl: {}}
         default: {$ref: "#/components/responses/Problem"}
   /v1/regions:
     get:
@@ -550,6 +570,7 @@ components:
               state: {$ref: "#/components/schemas/State"}
               wait_s: {type: number}
               media_url: {type: string}
+              manifest_url: {type: string, description: Only with the format hls}
               heartbeat_url:
                 type: string
                 description: On the stream's relay. A POST to it keeps the stream; it gives no media.

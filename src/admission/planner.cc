@@ -14,6 +14,7 @@
 #include "admission/replanning/batch_replanner.h"
 #include "admission/replanning/path_repair.h"
 #include "admission/reservation_codec.h"
+#include "admission/segments.h"
 
 namespace wavelength {
 namespace {
@@ -41,7 +42,9 @@ PlannedStream MakeStream(Ledger& ledger, StreamId id, std::shared_ptr<const Plac
           .is_stock_player = request.is_stock_player(),
           .cannot_reconnect = request.cannot_reconnect(),
           .awaits_burst = request.awaits_burst(),
-          .guard_margin = Duration(request.guard_margin_us())};
+          .guard_margin = Duration(request.guard_margin_us()),
+          .segment_window = Duration(request.segment_window_us()),
+          .segment_lead = request.segment_window_us() > 0 ? ComputeSegmentLead(ladder) : 0us};
 }
 
 std::optional<Refusal> CheckPosition(const Title& title, Duration position) {
@@ -255,6 +258,7 @@ PlanOutcome Planner::AdmitStream(StreamId id, std::shared_ptr<const PlacedTitle>
   if (auto refusal = CheckPosition(*stream.title->title, stream.requested_position))
     return *refusal;
   if (auto refusal = SetPlayableRenditions(stream)) return *refusal;
+  if (auto refusal = CheckSegmentDuration(stream)) return *refusal;
 
   if (auto refusal = state.AdmitOrQueue(state.streams.Insert(std::move(stream)), max_wait,
                                         viewer_key, queues_for_probe)) {
@@ -503,6 +507,7 @@ StreamSummary Planner::SummarizeStream(StreamId id) const {
           .is_cache_fill = reservation.is_cache_fill(),
           .is_stock_player = stream.is_stock_player,
           .cannot_reconnect = stream.cannot_reconnect,
+          .is_segmented = stream.segment_window > 0s,
           .startup_delay = reservation.startup_delay,
           .guard_margin = stream.guard_margin,
           .first_frame_index = stream.first_keyframe.frame_index,

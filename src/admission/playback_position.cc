@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "admission/reservation_codec.h"
+#include "admission/segments.h"
 #include "protocol/send_lead.h"
 #include "protocol/timing.h"
 #include "smoothing/stream_bounds.h"
@@ -106,7 +107,10 @@ PlaybackPosition MakeStartPosition(const PlannedStream& stream, Duration time) {
   const uint32_t rendition = stream.renditions.best;
   const KeyframeTable& keyframes = stream.ladder[rendition].keyframes();
   const auto index = static_cast<uint32_t>(keyframes.FindAtOrBeforeTime(time));
-  return {.splices = {{0_B, rendition, index}}, .clock = keyframes[index].time};
+  const Duration clock = stream.segment_lead > 0s
+                             ? ComputeSegmentStartClock(stream.ladder, stream.segment_lead, time)
+                             : keyframes[index].time;
+  return {.splices = {{0_B, rendition, index}}, .clock = clock};
 }
 
 PlaybackPosition ResolvePosition(const PlannedStream& stream, const StreamProgress& progress,
@@ -131,7 +135,8 @@ PlaybackPosition ResolvePosition(const PlannedStream& stream, const StreamProgre
   if (progress.clock) {
     position.clock = std::clamp<Duration>(*progress.clock, -1h, stream.ladder[0].duration());
     // A client stalls at the first frame that it lacks, whatever clock it states.
-    if (const Duration max_clock = FindNextKeyframeTime(stream.ladder, position);
+    if (const Duration max_clock =
+            FindNextKeyframeTime(stream.ladder, position) + stream.segment_lead;
         !progress.is_connected && position.clock > max_clock) {
       position.clock = max_clock;
       is_running = false;

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "admission/playback_position.h"
+#include "admission/segments.h"
 #include "base/check.h"
 #include "smoothing/stream_bounds.h"
 
@@ -54,6 +55,7 @@ void EncodeRequest(const PlannedStream& stream, pb::StreamRequest& request) {
   request.set_can_reconnect(stream.is_stock_player && !stream.cannot_reconnect);
   request.set_awaits_burst(stream.awaits_burst);
   request.set_guard_margin_us(stream.guard_margin.count());
+  request.set_segment_window_us(stream.segment_window.count());
 }
 
 void EncodePath(const StreamPath& path, pb::Path& message) {
@@ -262,6 +264,7 @@ void EncodePlan(const PlannedStream& stream, pb::ClockMode clock_mode, const Top
     plan.set_is_backup_origin_unreserved(!reservation.path.backup_origin);
   }
   plan.set_is_stock_player(stream.is_stock_player);
+  if (stream.segment_window > 0s) EncodeSegments(stream, plan);
   plan.set_is_cache_fill(reservation.is_cache_fill());
   plan.set_is_cache_window(stream.window_schedule != nullptr);
   EncodeInitialGuard(reservation.initial_guard, plan);

@@ -17,6 +17,7 @@ struct SimulateArguments {
   std::optional<uint64_t> seed;
   std::optional<FaultProfile> profile;
   std::optional<NetworkProfile> network;
+  std::optional<double> hls_fraction;
   bool prints_trace = false;
   bool prints_json = false;
   SeedSweep sweep{.thread_count = std::thread::hardware_concurrency()};
@@ -50,6 +51,9 @@ Status ExecuteSimulate(const SimulateArguments& arguments) {
   sweep.make_plan = [&](uint64_t seed) {
     SimulationPlan plan = scenario ? SimulationPlan{*scenario}
                                    : DrawSimulationPlan(seed, arguments.profile, arguments.network);
+    if (arguments.hls_fraction && plan.scenario.load) {
+      plan.scenario.load->hls_fraction = *arguments.hls_fraction;
+    }
     if (!scenario) return plan;
     plan.scenario.seed = seed;
     plan.scenario.network = arguments.network.value_or(scenario->network);
@@ -98,6 +102,10 @@ CommandAction ConfigureSimulate(CLI::App& command) {
       ->check(CLI::IsMember(profiles))
       ->excludes(scenario);
   AddNetworkOption(command, arguments->network, "the scenario's, or the seed chooses");
+  command
+      .add_option("--hls-fraction", arguments->hls_fraction,
+                  "Set load.hls_fraction in every scenario")
+      ->check(CLI::Range(0.0, 1.0));
   command.add_option("--threads", arguments->sweep.thread_count, "Seeds that run in parallel")
       ->check(CLI::Range(1, 1024));
   CLI::Option* trace = command

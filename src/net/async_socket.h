@@ -27,8 +27,9 @@ class AsyncSocket {
   // Waits until the operation that returned `status` can be repeated; fails if it cannot be.
   Task<Status> WaitUntilReady(IoStatus status, Instant deadline);
 
-  // Deregisters and returns the socket. No operation may be pending or follow.
+  // Deregisters and returns the socket. No operation may be pending, or follow without Attach.
   StreamSocket Release();
+  void Attach(StreamSocket socket) { socket_ = std::move(socket); }
 
   StreamSocket& stream() { return socket_; }
 

@@ -31,6 +31,11 @@ class ServerRequest : public HttpRequest {
   // owner writes its own (see FormatResponseHeader) and closes the connection after it. The
   // handler must call EvaluatePreconditions first.
   virtual StreamSocket TakeSocket() = 0;
+  // Gives the connection back for the next request. The server first writes `unsent_output`, which
+  // completes the new owner's response. If that owner has written nothing, pass nullopt, and the
+  // server sends the handler's response. Only the handler may call it.
+  virtual void ReturnSocket(StreamSocket /*socket*/,
+                            const std::optional<std::string>& /*unsent_output*/) {}
 
   // True if the client no longer waits for the response; closing only its sending side is not that.
   // Polling detects it one round trip late. Neither may precede SaveBody or TakeSocket.

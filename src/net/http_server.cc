@@ -139,7 +139,12 @@ class HttpSession final : ServerRequest {
       }
       if (is_socket_taken_) co_return;
       RestartPeerWait();
-      const Status status = co_await SendResponse(response);
+      Status status;
+      if (returned_output_) {
+        status = co_await SendReturnedOutput();
+      } else {
+        status = co_await SendResponse(response);
+      }
       if (!status) co_return;
       static_cast<HttpRequest&>(*this) = HttpRequest();
     } while (keeps_alive_);
@@ -159,6 +164,12 @@ class HttpSession final : ServerRequest {
   StreamSocket TakeSocket() override {
     is_socket_taken_ = true;
     return connection_.socket().Release();
+  }
+
+  void ReturnSocket(StreamSocket socket, const std::optional<std::string>& unsent_output) override {
+    is_socket_taken_ = false;
+    connection_.socket().Attach(std::move(socket));
+    returned_output_ = unsent_output;
   }
 
   // A FIN may be a half-close (RFC 9112, section 9.6). A client that is gone answers data with a
@@ -325,6 +336,14 @@ class HttpSession final : ServerRequest {
     co_return co_await connection_.Write(text, response.file, restart_wait);
   }
 
+  Task<Status> SendReturnedOutput() {
+    const std::string output = *std::exchange(returned_output_, std::nullopt);
+    keeps_alive_ = keeps_alive_ && !is_http_1_0;
+    if (output.empty()) co_return Status();
+    connection_.StartTimeout(options_.transfer_timeout);
+    co_return co_await connection_.Write(output, std::nullopt);
+  }
+
   Task<> CloseGracefully() {
     connection_.socket().stream().ShutdownWrite();
     const Instant deadline = ReadClock() + kLingerTimeout;
@@ -345,6 +364,7 @@ class HttpSession final : ServerRequest {
   bool keeps_alive_ = false;
   bool has_keepalive_probes_ = false;
   bool is_socket_taken_ = false;
+  std::optional<std::string> returned_output_;  // See ReturnSocket.
 };
 
 Task<> ServeConnection(const HttpServerOptions& options, const HttpRouter& router,

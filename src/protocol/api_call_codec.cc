@@ -4,6 +4,7 @@
 #include "base/quoted_text.h"
 #include "protocol/api_codec.h"
 #include "protocol/json_reader.h"
+#include "protocol/segments.h"
 
 namespace wavelength {
 namespace {
@@ -23,6 +24,10 @@ boost::json::object EncodePlayBody(const StreamCall& call) {
   if (call.max_wait) body["max_wait_s"] = ToSeconds(*call.max_wait);
   if (!call.viewer.empty()) body["viewer"] = call.viewer;
   if (call.is_stock_player) body["stock_player"] = true;
+  if (call.segment_window > 0s) {
+    body["format"] = "hls";
+    body["window_s"] = ToSeconds(call.segment_window);
+  }
   return body;
 }
 
@@ -87,6 +92,21 @@ Result<std::optional<Duration>> FindSecondsParameter(std::string_view target,
                              QuoteText(*text));
 }
 
+// Reads `format` and `window_s`.
+Status DecodeFormat(JsonReader& body, StreamCall& call) {
+  const std::string format = body.GetString("format").value_or("ts");
+  const std::optional<Duration> window = body.GetDuration("window_s");
+  if (format != "ts" && format != "hls") {
+    return MakeInvalidArgument("format must be ts or hls, not {}", QuoteText(format));
+  }
+  if (format == "ts") return window ? MakeInvalidArgument("window_s needs format hls") : Status();
+  call.is_stock_player = true;
+  call.segment_window = window.value_or(kDefaultSegmentWindow);
+  if (call.segment_window >= kMinSegmentWindow) return {};
+  return MakeInvalidArgument("window_s must be at least {}, not {}", ToSeconds(kMinSegmentWindow),
+                             ToSeconds(call.segment_window));
+}
+
 }  // namespace
 
 HttpRequest EncodeStreamCall(const StreamCall& call, const StreamCredentials& credentials) {
@@ -130,8 +150,9 @@ bool IsProbeRequest(const HttpRequest& request) {
 Result<StreamCall> DecodePlayCall(const HttpRequest& request) {
   JsonReader body(request.body);
   body.RejectOtherFields({"title", "region", "buffer_bytes", "position_s", "max_rate_bps",
-                          "max_wait_s", "viewer", "stock_player", "sequence"});
-  body.RequireFields({"title", "buffer_bytes"});
+                          "max_wait_s", "viewer", "stock_player", "format", "window_s",
+                          "sequence"});
+  body.RequireFields({"title"});
   StreamCall call{.kind = StreamCallKind::kPlay};
   call.title = body.GetString("title").value_or("");
   call.region = body.GetString("region").value_or("");
@@ -141,6 +162,8 @@ Result<StreamCall> DecodePlayCall(const HttpRequest& request) {
   call.max_wait = body.GetDuration("max_wait_s");
   call.viewer = body.GetString("viewer").value_or("");
   call.is_stock_player = body.GetBool("stock_player").value_or(false);
+  WL_RETURN_IF_ERROR(DecodeFormat(body, call));
+  if (!call.is_stock_player) body.RequireFields({"buffer_bytes"});
   WL_ASSIGN_OR_RETURN(const auto sequence,
                       FindIntegerParameter(request.target, "sequence", 0, kMaxCount));
   call.sequence = body.GetInteger("sequence", 0, kMaxCount).value_or(sequence.value_or(0));

@@ -28,6 +28,7 @@ struct ApiReply {
   std::string path_prefix;    // Of the controller's public URL.
   std::string heartbeat_url;  // An admitted kPlay or kGet: a signed URL on the stream's relay.
   std::string location;       // kLocate, or if stream.is_located: the signed URL of the media.
+  std::string manifest_url;   // Only if stream.is_segmented.
 };
 
 // Client side. The request may be sent to any controller.

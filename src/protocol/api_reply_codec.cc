@@ -97,7 +97,8 @@ Result<ApiReply> DecodeStreamBody(const std::string& text) {
   JsonReader body(text);
   ApiReply reply{.public_id = body.GetString("id").value_or(""),
                  .media_url = body.GetString("media_url", text.size()).value_or(""),
-                 .heartbeat_url = body.GetString("heartbeat_url", text.size()).value_or("")};
+                 .heartbeat_url = body.GetString("heartbeat_url", text.size()).value_or(""),
+                 .manifest_url = body.GetString("manifest_url", text.size()).value_or("")};
   const auto get_count = [&](std::string_view name) {
     return static_cast<int>(body.GetInteger(name, 0, INT32_MAX).value_or(0));
   };
@@ -116,6 +117,7 @@ Result<ApiReply> DecodeStreamBody(const std::string& text) {
   stream.title_version =
       std::strtoull(body.GetString("title_version").value_or("").c_str(), nullptr, 16);
   stream.is_synthetic = body.GetBool("synthetic").value_or(false);
+  stream.is_segmented = !reply.manifest_url.empty();
   stream.frame_count = get_count("frame_count");
   stream.title_duration = body.GetDuration("duration_s").value_or(0s);
   if (const auto location = body.GetString("relay_media_url", text.size())) {
@@ -142,6 +144,7 @@ boost::json::object DescribeStream(const ApiReply& reply) {
     return body;
   }
   body["media_url"] = reply.media_url;
+  if (stream.is_segmented) body["manifest_url"] = reply.manifest_url;
   if (!reply.heartbeat_url.empty()) body["heartbeat_url"] = reply.heartbeat_url;
   if (stream.is_located) {
     body["relay_media_url"] = reply.location;

@@ -16,6 +16,9 @@ inline constexpr const char* kRelayHeader = "Wavelength-Relay";
 // The base URL of the relay that would serve the stream after a failure of its relay.
 inline constexpr const char* kBackupRelayUrlHeader = "Wavelength-Backup-Relay-Url";
 
+// The version of the title that a master playlist plays, in 16 hexadecimal digits.
+inline constexpr const char* kTitleVersionHeader = "Wavelength-Title-Version";
+
 // The stream clock, in microseconds, when the relay received the media request.
 inline constexpr const char* kStreamClockHeader = "Wavelength-Clock-Us";
 

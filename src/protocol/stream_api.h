@@ -72,6 +72,7 @@ struct StreamCall {
   bool is_stock_player = false;
   bool cannot_reconnect = false;  // As in pb::StreamRequest.
   bool awaits_burst = false;      // Likewise.
+  Duration segment_window{};      // Likewise.
   // The IDs that an attempt of this play gets under the other secrets of a rotation.
   std::vector<StreamId> alternate_stream_ids;
   std::string replaces_stream;      // The public ID of the stream that ends if this is admitted.
@@ -87,6 +88,8 @@ struct StreamCall {
   std::optional<uint32_t> playback_index;         // kLocate: the playback that media_url names.
   std::string failed_relay;                       // kLocate: it reset or went silent.
   bool seeks_by_offset = false;  // kLocate: its offset may be unrelated to the playback so far.
+  // kLocate: the segment that the player requests, instead of a client_position.
+  std::optional<uint32_t> segment_index;
   std::optional<PlaybackReport> report;  // kHeartbeat, kStop.
 };
 
@@ -156,6 +159,7 @@ struct StreamReply {
   Duration startup_delay{};
   // kPlay, kGet and kSeek: the client can request offset 0 from the relay without a kLocate.
   bool is_located = false;
+  bool is_segmented = false;  // Its player requests segments.
 
   // The keyframe at stream offset 0.
   uint32_t first_frame_index = 0;

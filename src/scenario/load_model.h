@@ -56,6 +56,7 @@ struct LoadModel {
   Duration mean_watch_time = 600s;
   double vanish_fraction = 0.05;  // Of those that leave early: they go silent instead of stopping.
   double slow_fraction = 0;       // Of the viewers: they read more slowly than they play.
+  double hls_fraction = 0;        // Of the viewers: they request segments, as a browser does.
 
   double pauses_per_hour = 2;  // For each viewer.
   Duration mean_pause_time = 20s;

@@ -152,6 +152,7 @@ class RequestGenerator final : public RequestSource {
     play.buffer_size =
         load_.client_buffers[buffers_.DrawIndex(random)].ScaleBy(scenario_.byte_scale);
     play.is_slow = random.DrawBernoulli(load_.slow_fraction);
+    play.plays_hls = load_.hls_fraction > 0 && random.DrawBernoulli(load_.hls_fraction);
     if (random.DrawBernoulli(load_.bookmark_fraction)) {
       play.position = random.DrawUniform(0, load_.max_position);
     }

@@ -23,7 +23,8 @@ struct ViewerRequest {
   Bytes buffer_size;          // With byte_scale applied.
   bool is_slow = false;       // The viewer reads at half of the rate at which it should play.
   bool replaces_stream =
-      false;  // It names the viewer's present stream, which ends if it is admitted.
+      false;               // It names the viewer's present stream, which ends if it is admitted.
+  bool plays_hls = false;  // It requests segments, and is_slow does not apply.
 
   bool operator==(const ViewerRequest&) const = default;
 };
@@ -41,7 +42,7 @@ class RequestSource {
 Result<std::unique_ptr<RequestSource>> OpenRequestSource(const Scenario& scenario);
 
 // Returns the text of a requests file with the remaining requests of `source`, whose scenario has
-// `byte_scale`. A file cannot mark a viewer as slow.
+// `byte_scale`. A file cannot mark a viewer as slow, or as one that plays HLS.
 std::string FormatRequestsFile(RequestSource& source, double byte_scale);
 
 }  // namespace wavelength

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "catalog/title_generator.h"
+#include "protocol/segments.h"
 #include "scenario/scenario_cluster.h"
 
 namespace wavelength {
@@ -17,6 +18,8 @@ StreamCall MakePlayCall(const ViewerRequest& request, Duration title_duration) {
           .region = FormatRegionName(request.region_index),
           .buffer_size = request.buffer_size,
           .viewer = fmt::format("viewer-{}", request.viewer),
+          .is_stock_player = request.plays_hls,
+          .segment_window = request.plays_hls ? kDefaultSegmentWindow : 0us,
           .position = ComputeRequestPosition(request, title_duration)};
 }
 

@@ -163,7 +163,8 @@ bool IsParkedForReturningViewer(const pb::StreamRecord& record, const Scenario& 
     return false;
   }
   const auto connection = world.last_media_connections.find(record.stream_id());
-  if (!reservation.request().is_stock_player() || connection == world.last_media_connections.end())
+  if (!reservation.request().is_stock_player() || reservation.request().segment_window_us() > 0 ||
+      connection == world.last_media_connections.end())
     return true;
   const std::optional<Duration> close_time = connection->second.close_time;
   if (!close_time) return true;

@@ -5,6 +5,7 @@
 #include "capacity/link_rates.h"
 #include "simulation/process/origin_process.h"
 #include "simulation/process/relay_process.h"
+#include "simulation/process/segment_player_process.h"
 #include "simulation/process/set_top_process.h"
 #include "simulation/process/stock_player_process.h"
 #include "simulation/process/store_process.h"
@@ -57,6 +58,10 @@ void ExecuteViewerRequest(SimulatedWorld& world, const ViewerRequest& request) {
   if (request.action == ViewerAction::kPlay) {
     // A viewer that plays again does so on a new host.
     const std::string name = host ? host->name() + "+" : fmt::format("viewer-{}", request.viewer);
+    if (request.plays_hls) {
+      host = &AddProcessHost<SegmentPlayerProcess>(world, name, kViewersPeer, request);
+      return world.StartHost(*host);
+    }
     host = request.is_slow ? &AddProcessHost<StockPlayerProcess>(world, name, kViewersPeer, request)
                            : &AddProcessHost<SetTopProcess>(world, name, kViewersPeer, request);
     return world.StartHost(*host);

@@ -23,6 +23,15 @@ Result<TitleList> RegisterTitles(const Scenario& scenario, const ClusterConfig& 
   return titles;
 }
 
+// Whether a relay stops answering a viewer without resetting its connection.
+bool MaySilenceRelay(const Fault& fault) {
+  using enum FaultAction;
+  const bool reaches_viewers = fault.action == kIsolate && !fault.peers.empty() &&
+                               std::ranges::count(fault.peers, "viewers") == 0;
+  return (fault.action == kPause || fault.action == kPowerLoss || fault.action == kIsolate) &&
+         !reaches_viewers && (fault.target.starts_with("relay") || fault.target == "all");
+}
+
 void TracePlan(const SimulationPlan& plan, const SimulatedWorld& world) {
   const Scenario& scenario = plan.scenario;
   const ScenarioTopology& topology = scenario.topology;
@@ -63,7 +72,9 @@ SimulationResult SummarizeWorld(SimulatedWorld& world, HistoryReport report) {
 Result<SimulationResult> RunSimulation(const SimulationPlan& plan, std::FILE* trace) {
   const Scenario& scenario = plan.scenario;
   TitleRegistry titles;
-  SimulatedWorld world(scenario, titles, plan.model, trace);
+  ModelOptions model = plan.model;
+  model.excuses_segment_player_stalls = std::ranges::any_of(scenario.faults, MaySilenceRelay);
+  SimulatedWorld world(scenario, titles, model, trace);
   History history{world.physical_cluster, scenario.duration, scenario.measurement_window};
   WL_ASSIGN_OR_RETURN(history.titles, RegisterTitles(scenario, world.cluster, titles));
   WL_ASSIGN_OR_RETURN(const auto requests, OpenRequestSource(scenario));

@@ -33,8 +33,9 @@ def configure_rights(text):
     text = re.sub(r"(?ms)^\[\[region\]\].*?(?=^\[)", "", text)
     regions = iter(REGIONS)
     text = re.sub(r"(?m)^region = .*", lambda _: f'region = "{next(regions)}"', text)
-    text = re.sub(r"(?m)^shard = .*\n", "", text)
+    text = re.sub(r"(?m)^(shard|serves_hls) = .*\n", "", text)
     text = text.replace('name = "controller-2"', 'name = "controller-2"\nshard = 1')
+    text = text.replace("[http]", "[http]\nserves_hls = true")
     return trust_proxy(text) + """
         [[region]]
         name = "north"
@@ -106,7 +107,8 @@ def check_title_is_refused(site, address, title, expected, **options):
             response = request_play(site, address, title, node, region, **options)
             assert get_reason(response) == expected
         for path in ("", "/schedule", "/subtitles/en.vtt", f"/subtitles/en.vtt?version={version}",
-                     "/stream.ts?region=north", "/stream.ts?region=south&territory=home"):
+                     "/stream.ts?region=north", "/stream.ts?region=south&territory=home",
+                     "/master.m3u8?region=north"):
             url = f"{site.get_url(node)}/v1/titles/{title}{path}"
             assert get_reason(send_from(site, address, url, **options)) == expected, url
         for query in ("", f"?q={title}"):

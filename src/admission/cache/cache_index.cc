@@ -108,6 +108,8 @@ LedgerTime ComputeSteadyTime(const PlannedStream& window) {
 bool IsInCohort(const PlannedStream& stream, const Reservation& reservation, Cohort cohort,
                 LedgerTime now) {
   if (cohort.is_whole()) return true;
+  // A window keeps no bytes for a stream that starts segment_lead behind its clock.
+  if (stream.segment_lead > 0s) return false;
   const LedgerTime clock_origin = reservation.GetClockOriginAt(now);
   const Reservation& former = stream.reservation;
   if (!former.is_cached() || former.cohort != cohort) {

@@ -82,7 +82,10 @@ class OptionSearch {
       if (option.priority < Priority::kChange) continue;
       facts = LacksSchedule(failure) ? facts | kNoSchedule : facts & ~kNoSchedule;
       if (LacksSchedule(failure) && is_protected && stream_.access_rate) facts |= kExceedsMaxRate;
-      if (!position_.clock_origin && is_protected && (facts & kHasFloor) != 0) {
+      // A player of segments cannot wait through a long startup either.
+      const bool needs_short_startup =
+          is_protected || (stream_.segment_lead > 0s && position_.offset == 0_B);
+      if (!position_.clock_origin && needs_short_startup && (facts & kHasFloor) != 0) {
         facts |= kStalledFailover;
       }
       if (option.action == PlanAction::kRestart) facts &= ~(kLate | kAboutToStall);

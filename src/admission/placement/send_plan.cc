@@ -6,6 +6,7 @@
 
 #include "admission/placement/fetch_plan.h"
 #include "admission/placement/link_price.h"
+#include "admission/segments.h"
 #include "base/unit_text.h"
 #include "protocol/guard_margin.h"
 #include "protocol/timing.h"
@@ -120,15 +121,21 @@ std::optional<Reservation> DraftJoinedSend(Ledger& ledger, const PlannedStream& 
   }
   const bool keeps_floor = !options.floorless_buffer_duration;
   const Rate min_rate = keeps_floor ? floor : floor.ScaleBy(kResidualFloorFraction);
+  std::optional<size_t> schedule_index = ChooseScheduleIndex(ledger, stream, position, options);
+  if (!max_rate) {
+    schedule_index =
+        LimitToSegmentWindow(stream, stream.ladder[position.rendition()], schedule_index);
+  }
   auto join = JoinSendSchedule(
       stream.ladder, {.splices = position.splices,
                       .clock = position.clock,
                       .is_clock_running = position.clock_origin.has_value(),
                       .sent_offset = position.offset,
                       .client_buffer_size = stream.client_buffer_size,
-                      .schedule_index = ChooseScheduleIndex(ledger, stream, position, options),
+                      .schedule_index = schedule_index,
                       .startup_delay = ChooseBaseStartupDelay(stream.guard_margin,
-                                                              IsInterrupted(stream, position)),
+                                                              IsInterrupted(stream, position)) +
+                                       ComputeSegmentStartupDelay(stream, position),
                       .guard_margin = stream.guard_margin,
                       .max_rate = max_rate,
                       .target_guard_time = options.guard_time,
@@ -136,6 +143,9 @@ std::optional<Reservation> DraftJoinedSend(Ledger& ledger, const PlannedStream& 
                       .deferral = {options.deferral_duration, min_rate},
                       .limits_prefetch = !keeps_floor});
   if (!join || join->startup_delay > options.max_startup_delay) return std::nullopt;
+  if (options.max_floor_multiple && ExceedsSegmentStartup(stream, position, join->startup_delay)) {
+    return std::nullopt;
+  }
   // Offsets are whole bytes, so a prefix can exceed its max_rate slightly.
   constexpr double kRateTolerance = 1.001;
   if (stream.access_rate && options.max_floor_multiple != 1 &&

@@ -26,6 +26,12 @@ Instant GetSilenceStart(const StreamEntry& entry) {
   return std::max(entry.last_contact_time, entry.disconnection_time);
 }
 
+// A player of segments also closes a connection for a seek or after a timeout. So it then keeps its
+// stream as a set-top does.
+bool HasStockPlayerRetention(const StreamSummary& summary, const StreamEntry& entry) {
+  return summary.is_stock_player && !(summary.is_segmented && entry.has_viewer_left);
+}
+
 }  // namespace
 
 ViewerMonitor::ViewerMonitor(LeaderContext& context, LogWriter& log)
@@ -158,7 +164,7 @@ Instant ViewerMonitor::GetVanishTime(const StreamEntry& entry) const {
   if (entry.state != pb::STREAM_PARKED) return time;
   const StreamSummary summary = context_.planner.SummarizeStream(entry.id);
   const Instant park_time = context_.ledger_origin + summary.planned_at;
-  if (summary.is_stock_player) {
+  if (HasStockPlayerRetention(summary, entry)) {
     // A stock player sends no heartbeats, and notices that the cluster has ended its connection
     // only once it has read the bytes before that. If it is paused, that can take hours.
     if (entry.has_viewer_left) return time;
@@ -175,11 +181,12 @@ Instant ViewerMonitor::GetVanishTime(const StreamEntry& entry) const {
 bool ViewerMonitor::ShouldParkAtVanishTime(const StreamEntry& entry) const {
   if (entry.is_cache_fill) return false;
   const StreamSummary summary = context_.planner.SummarizeStream(entry.id);
-  if (entry.state != pb::STREAM_PARKED) return !summary.is_stock_player || !entry.has_viewer_left;
+  const bool is_stock_player = HasStockPlayerRetention(summary, entry);
+  if (entry.state != pb::STREAM_PARKED) return !is_stock_player || !entry.has_viewer_left;
   const bool is_parked_for_this_silence =
       entry.revision.cause == pb::CAUSE_VANISH &&
       entry.last_call_time < context_.ledger_origin + summary.planned_at;
-  return !summary.is_stock_player && !is_parked_for_this_silence;
+  return !is_stock_player && !is_parked_for_this_silence;
 }
 
 Instant ViewerMonitor::GetParkTime(const StreamEntry& entry) const {

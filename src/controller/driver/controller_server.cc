@@ -74,6 +74,7 @@ class RunningController final : public ControllerServer {
   HttpRouter MakeRouter() {
     HttpRouter router;
     AddStreamRoutes(router, context_);
+    AddHlsRoutes(router, context_);
     AddTitleRoutes(router, context_);
     AddRelayRoutes(router, context_);
     AddOperatorRoutes(router, context_);

@@ -51,6 +51,10 @@ Status WorkerThread::AddSocket(int descriptor, uint32_t events, uint64_t tag) {
   return MakeSystemError("epoll_ctl");
 }
 
+void WorkerThread::RemoveSocket(int descriptor) {
+  epoll_ctl(epoll_.get(), EPOLL_CTL_DEL, descriptor, nullptr);
+}
+
 void WorkerThread::Run() {
   std::array<epoll_event, 1024> events{};
   Instant flush_time = Instant::max();

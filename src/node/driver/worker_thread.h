@@ -42,6 +42,8 @@ class WorkerThread {
   // Reports `events` and kSocketClosedEvents of `descriptor`, edge-triggered, with `tag`, which is
   // not 0, until the descriptor is closed.
   Status AddSocket(int descriptor, uint32_t events, uint64_t tag);
+  // For a descriptor that stays open.
+  void RemoveSocket(int descriptor);
 
  private:
   void Run();

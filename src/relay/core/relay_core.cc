@@ -8,9 +8,9 @@ RelayCore::RelayCore(const RelayCoreOptions& options, RelayResources& resources,
                      RelayEffects& effects)
     : options_(options),
       resources_(resources),
-      effects_(effects),
+      effects_(streams_, effects),
       steps_(streams_, resources.batch_clock(), options.seed),
-      sender_(streams_, resources, effects, counters_),
+      sender_(streams_, resources, effects_, counters_),
       fetcher_(streams_, resources, effects, counters_) {}
 
 std::optional<BufferRange> RelayCore::FindReadDestination(const std::string& origin, ReadId id) {
@@ -50,7 +50,11 @@ Instant RelayCore::Flush(Instant now) {
 }
 
 void RelayCore::StepStream(RelayStream& stream, Instant now) {
-  const ViewerStatus viewer_status = PollViewer(stream, now);
+  ViewerStatus viewer_status = PollViewer(stream, now);
+  if (const std::optional<Instant> idle_time = effects_.CheckLeaseExpiry(stream, now)) {
+    stream.viewer().MarkIdle(*idle_time);
+    viewer_status = ViewerStatus::kVanished;
+  }
   const bool is_complete = viewer_status == ViewerStatus::kComplete;
   if (is_complete || viewer_status == ViewerStatus::kVanished) {
     if (!is_complete) stream.viewer().MarkTimedOut(stream.viewer().GetSilenceTime(now), now);

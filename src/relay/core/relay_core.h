@@ -13,6 +13,7 @@
 #include "relay/core/relay_effects.h"
 #include "relay/core/relay_resources.h"
 #include "relay/core/relay_stream.h"
+#include "relay/core/segment_sessions.h"
 #include "relay/core/step_scheduler.h"
 #include "relay/core/viewer_partition_detector.h"
 #include "relay/core/viewer_sender.h"
@@ -85,6 +86,8 @@ class RelayCore {
 
   // Viewers, in relay_core_viewers.cc.
   void HoldRequest(ViewerConnectionId viewer, const MediaRequest& request);
+  void HandleSegmentRequest(RelayStream* stream, ViewerConnectionId viewer, MediaRequest request,
+                            Instant now);
   void ResumeHeldRequest(StreamId id, Instant now);
   void ServeRequest(RelayStream& stream, ViewerConnectionId viewer, const MediaRequest& request,
                     Instant now);
@@ -109,9 +112,9 @@ class RelayCore {
 
   const RelayCoreOptions options_;
   RelayResources& resources_;
-  RelayEffects& effects_;
   RelayCounters counters_;
   RelayStreamTable streams_;
+  SegmentSessions effects_;  // Passes them on to the driver.
   std::unordered_map<ViewerConnectionId, StreamId> stream_by_viewer_;
   std::unordered_map<StreamId, RelayPlan> prepared_plans_;
   std::unordered_map<StreamId, HeldRequest> held_requests_;

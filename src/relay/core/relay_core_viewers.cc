@@ -19,6 +19,7 @@ void RelayCore::HandleMediaRequest(ViewerConnectionId viewer, const MediaRequest
     CommitPlan(request.stream_id, request.generation, now);
   }
   RelayStream* stream = FindStream(streams_, request.stream_id);
+  if (request.segment_index) return HandleSegmentRequest(stream, viewer, request, now);
   if (!stream || request.generation > stream->plan().generation) {
     return HoldRequest(viewer, request);
   }
@@ -55,16 +56,35 @@ void RelayCore::HandleViewerHeartbeat(StreamId id, Instant now) {
 }
 
 void RelayCore::HandleViewerWritable(ViewerConnectionId viewer, Instant now) {
-  const auto entry = stream_by_viewer_.find(viewer);
+  const auto entry = stream_by_viewer_.find(effects_.GetSessionId(viewer));
   if (entry != stream_by_viewer_.end()) sender_.EnqueueStream(streams_.at(entry->second), now);
 }
 
 void RelayCore::HandleViewerClosed(ViewerConnectionId viewer, Instant now, Duration silence_time) {
-  const auto entry = stream_by_viewer_.find(viewer);
+  const auto entry = stream_by_viewer_.find(effects_.GetSessionId(viewer));
   if (entry == stream_by_viewer_.end()) return;
   RelayStream& stream = streams_.at(entry->second);
   if (silence_time >= kViewerSilenceTimeout) stream.viewer().MarkTimedOut(silence_time, now);
   DisconnectViewer(stream, /*is_complete=*/false, now);
+}
+
+// A token opens one session. After that has ended, only the leader can plan where the player is.
+void RelayCore::HandleSegmentRequest(RelayStream* stream, ViewerConnectionId viewer,
+                                     MediaRequest request, Instant now) {
+  const auto offset =
+      stream ? SegmentSessions::FindSegmentOffset(stream->plan(), *request.segment_index)
+             : std::nullopt;
+  if (offset && request.generation >= stream->plan().min_token_generation &&
+      request.generation <= stream->plan().generation) {
+    if (effects_.ExtendSession(*stream, viewer, request))
+      return sender_.EnqueueStream(*stream, now);
+    if (request.generation > stream->viewer().last_token_generation()) {
+      request.offset = *offset;
+      effects_.OpenSession(viewer, stream->id(), *request.segment_index);
+      return ServeRequest(*stream, viewer, request, now);
+    }
+  }
+  effects_.RefuseViewer(viewer, {MediaRefusalReason::kUnplannedSegment});
 }
 
 void RelayCore::HoldRequest(ViewerConnectionId viewer, const MediaRequest& request) {

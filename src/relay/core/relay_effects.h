@@ -29,6 +29,8 @@ struct MediaRequest {
   Duration age{};  // For how long it was in its socket before arrival_time, as in a relay's pause.
   std::optional<Bytes> stated_length;  // See kLengthParameter.
   bool renews_length = false;          // See kRenewalParameter.
+  // The request is for this segment, and `offset` is unused; see SegmentSessions.
+  std::optional<uint32_t> segment_index;
 };
 
 // Whether the request is for a few bytes, which are served beside the playing connection.
@@ -40,7 +42,7 @@ struct MediaResponse {
   std::string_view content_type;
   Bytes offset;
   std::optional<Bytes> end_offset;  // Of a bounded range.
-  Bytes max_end_offset;             // An upper bound of the stream's size.
+  Bytes max_end_offset;             // An upper bound of the stream's size; 0 for a segment.
   Duration clock{};                 // The stream clock at the request's arrival_time.
   Bytes burst_end_offset;           // See pb::StreamPlan.
   // No rendition switch can change the response. Otherwise end_offset is an upper bound.
@@ -54,7 +56,8 @@ enum class MediaRefusalReason {
   kUnknownStream,  // No plan of the token's generation arrived in time.
   kStaleToken,
   kOffsetOutOfRange,
-  kOverloaded,  // Too many requests are waiting for their plans.
+  kOverloaded,        // Too many requests are waiting for their plans.
+  kUnplannedSegment,  // The plan does not continue with the requested segment.
 };
 
 struct MediaRefusal {

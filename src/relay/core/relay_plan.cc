@@ -22,6 +22,20 @@ std::vector<BusyScene> GetBusyScenes(const pb::StreamPlan& plan) {
   return scenes;
 }
 
+// Absent unless the sizes are positive and add up to the plan's end_offset.
+std::optional<std::vector<Bytes>> ParseSegmentOffsets(const pb::StreamPlan& plan) {
+  std::vector<Bytes> offsets;
+  if (plan.segment_sizes().empty()) return offsets;
+  offsets.reserve(plan.segment_sizes_size() + 1);
+  offsets.push_back(0_B);
+  for (const int64_t size : plan.segment_sizes()) {
+    if (size <= 0 || size > plan.end_offset() - offsets.back().count()) return std::nullopt;
+    offsets.push_back(offsets.back() + Bytes(size));
+  }
+  if (offsets.back() != Bytes(plan.end_offset())) return std::nullopt;
+  return offsets;
+}
+
 }  // namespace
 
 std::optional<RelayPlan> RelayPlan::Parse(const pb::StreamPlan& plan, Instant arrival_time) {
@@ -37,6 +51,8 @@ std::optional<RelayPlan> RelayPlan::Parse(const pb::StreamPlan& plan, Instant ar
   if (plan.is_cache_fill() && (plan.splices_size() != 1 || !splice_map->LocateOffset(0_B))) {
     return std::nullopt;
   }
+  auto segment_offsets = ParseSegmentOffsets(plan);
+  if (!segment_offsets) return std::nullopt;
   return RelayPlan{
       .arrival_time = arrival_time,
       .generation = plan.generation(),
@@ -67,6 +83,8 @@ std::optional<RelayPlan> RelayPlan::Parse(const pb::StreamPlan& plan, Instant ar
       .initial_guard = GetInitialGuard(plan),
       .is_stock_player = plan.is_stock_player(),
       .is_paused_by_call = plan.is_paused_by_call(),
+      .segment_offsets = std::move(*segment_offsets),
+      .first_segment_index = plan.first_segment_index(),
   };
 }
 

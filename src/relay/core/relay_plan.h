@@ -51,6 +51,10 @@ struct RelayPlan {
   InitialGuard initial_guard;
   bool is_stock_player = false;
   bool is_paused_by_call = false;
+  // The stream offset at which each segment starts, and then end_offset. Empty unless the viewer
+  // requests segments.
+  std::vector<Bytes> segment_offsets;
+  uint32_t first_segment_index = 0;
   // The plan serves a few bytes of another stream to a player that probes it. It exists only in
   // the relay, and ends with its request.
   bool is_range_probe = false;

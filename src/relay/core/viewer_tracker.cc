@@ -17,6 +17,7 @@ void ViewerTracker::Attach(ViewerConnectionId id, const MediaRequest& request, I
   connection_ = {id, request.generation, request.end_offset.value_or(kUnboundedOffset), now,
                  now - request.age};
   acknowledged_offset_ = request.offset;
+  last_token_generation_ = request.generation;
   was_reset_ = has_timed_out_ = false;
 }
 
@@ -25,10 +26,16 @@ void ViewerTracker::MarkTimedOut(Duration silence_time, Instant now) {
   connection_->alive_time = std::min(connection_->alive_time, now - silence_time);
 }
 
+void ViewerTracker::MarkIdle(Instant idle_time) {
+  has_timed_out_ = true;
+  connection_->idle_time = idle_time;
+}
+
 void ViewerTracker::Detach(Instant now) {
   // A relay that was paused detects a silent viewer or a closed connection later than this.
   disconnection_time_ =
-      std::min(now, connection_->alive_time + kAmpleBufferWriteInterval + kViewerSilenceTimeout);
+      std::min({now, connection_->idle_time,
+                connection_->alive_time + kAmpleBufferWriteInterval + kViewerSilenceTimeout});
   connection_.reset();
 }
 

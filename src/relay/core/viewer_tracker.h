@@ -22,6 +22,7 @@ class ViewerTracker {
   Bytes acknowledged_offset() const { return acknowledged_offset_; }
   void set_acknowledged_offset(Bytes offset) { acknowledged_offset_ = offset; }
   bool HasUnacknowledgedBytes() const { return acknowledged_offset_ < window_.sent_offset(); }
+  uint64_t last_token_generation() const { return last_token_generation_; }  // 0 before the first.
   // When the previous connection ended, if there was one.
   std::optional<Instant> disconnection_time() const { return disconnection_time_; }
   // Whether the relay ended that connection so that its viewer fails over, and has none since.
@@ -47,6 +48,8 @@ class ViewerTracker {
 
   // Must precede Detach if the viewer's host has not answered for `silence_time`.
   void MarkTimedOut(Duration silence_time, Instant now);
+  // Likewise if the viewer has had no request open since `idle_time`, when it then disconnected.
+  void MarkIdle(Instant idle_time);
   // Must precede each write.
   void RecordWrite(Instant now);
   // Returns true if the viewer has acknowledged more, or everything.
@@ -62,6 +65,7 @@ class ViewerTracker {
     Instant write_time{};
     // When its host last answered a probe of a closed window, or opened that window.
     Instant window_time = Instant::min();
+    Instant idle_time = Instant::max();  // See MarkIdle.
     Duration round_trip{};
     bool is_window_closed = false;
   };
@@ -72,6 +76,7 @@ class ViewerTracker {
   std::optional<Connection> connection_;
   std::optional<Instant> disconnection_time_;
   Bytes acknowledged_offset_;
+  uint64_t last_token_generation_ = 0;
   bool was_reset_ = false;
   bool has_timed_out_ = false;
 };

@@ -10,10 +10,11 @@ namespace {
 // A reply with the stream's changes can exceed what clients accept in a header.
 constexpr size_t kMaxStreamFieldSize = 4096;
 
-std::string FormatHeader(int status, HttpHeaders headers, std::string_view relay) {
+std::string FormatHeader(int status, HttpHeaders headers, std::string_view relay,
+                         bool is_persistent = false) {
   AddCorsHeaders(headers);
   headers.Add("Cache-Control", "no-store");
-  headers.Add("Connection", "close");
+  if (!is_persistent) headers.Add("Connection", "close");
   headers.Add(kRelayHeader, std::string(relay));
   return FormatResponseHeader(status, headers);
 }
@@ -24,6 +25,8 @@ HttpResponse MakeRefusalResponse(MediaRefusal refusal) {
       return MakeProblemResponse(404, "unknown_stream", "this relay does not serve the stream");
     case MediaRefusalReason::kStaleToken:
       return MakeProblemResponse(410, "stale_token", "a newer plan has replaced this media token");
+    case MediaRefusalReason::kUnplannedSegment:
+      return MakeProblemResponse(409, "unplanned_segment", "the plan has another segment next");
     case MediaRefusalReason::kOffsetOutOfRange:
       return MakeUnsatisfiableRangeResponse(refusal.stream_size, "Range starts outside the stream");
     case MediaRefusalReason::kOverloaded:
@@ -65,9 +68,9 @@ std::optional<LocatedMedia> FindLocatedMedia(const HttpResponse& reply, std::str
 }
 
 std::string FormatMediaHeader(const MediaResponse& response, std::string_view relay,
-                              bool is_chunked, HttpHeaders headers) {
+                              bool is_chunked, HttpHeaders headers, bool is_persistent) {
   headers.Add("Content-Type", std::string(response.content_type));
-  headers.Add("Accept-Ranges", "bytes");
+  headers.Add("Accept-Ranges", response.max_end_offset > 0_B ? "bytes" : "none");
   headers.Add(kStreamClockHeader, std::to_string(response.clock.count()));
   if (response.burst_end_offset > response.offset) {
     headers.Add(kBurstEndOffsetHeader, std::to_string(response.burst_end_offset.count()));
@@ -84,7 +87,7 @@ std::string FormatMediaHeader(const MediaResponse& response, std::string_view re
     headers.Add("Content-Length", std::to_string((*response.end_offset - response.offset).count()));
   }
   if (is_chunked) headers.Add("Transfer-Encoding", "chunked");
-  return FormatHeader(is_partial ? 206 : 200, std::move(headers), relay);
+  return FormatHeader(is_partial ? 206 : 200, std::move(headers), relay, is_persistent);
 }
 
 std::string FormatMediaRefusal(MediaRefusal refusal, std::string_view relay, bool has_body,

@@ -23,7 +23,8 @@ std::optional<LocatedMedia> FindLocatedMedia(const HttpResponse& reply, std::str
 // The status line and the fields. Only the body of a range probe has a stated length, because a
 // rendition switch changes that of the stream.
 std::string FormatMediaHeader(const MediaResponse& response, std::string_view relay,
-                              bool is_chunked, HttpHeaders headers = {});
+                              bool is_chunked, HttpHeaders headers = {},
+                              bool is_persistent = false);
 
 // A whole response.
 std::string FormatMediaRefusal(MediaRefusal refusal, std::string_view relay, bool has_body,

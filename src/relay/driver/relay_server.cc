@@ -106,14 +106,18 @@ Status RelayServer::StartNode(const std::filesystem::path& data_directory) {
   heartbeat_verifier_.SetSigner(GetSigner(), ReadClock());
   gateway_ = std::make_unique<CallGateway>(node_->link().hello(), node_->credentials(),
                                            node_->controllers());
+  segment_redirector_ = std::make_unique<SegmentRedirector>(*gateway_);
   HttpRouter router;
   for (const char* method : {"GET", "POST"}) {
     router.AddRoute(method, std::string(kRelayMediaPath) + "{token}",
-                    MakeSyncHandler(std::bind_front(&RelayServer::HandleMediaRequest, this)));
+                    std::bind_front(&RelayServer::HandleMediaRequest, this));
   }
   for (const ViewerRoute& route : kViewerRoutes) {
-    router.AddRoute(std::string(route.method), std::string(route.pattern),
-                    std::bind_front(&RelayServer::HandleViewerCall, this, std::cref(route)));
+    HttpHandler handler = std::bind_front(&RelayServer::HandleViewerCall, this, std::cref(route));
+    if (route.pattern == kSegmentRoute) {
+      handler = std::bind_front(&SegmentRedirector::HandleRequest, segment_redirector_.get());
+    }
+    router.AddRoute(std::string(route.method), std::string(route.pattern), std::move(handler));
   }
   return node_->Start(std::move(router), std::bind_front(&RelayServer::UpdateMetrics, this),
                       std::bind_front(&RelayServer::HandleCommand, this));
@@ -138,7 +142,7 @@ std::optional<HttpResponse> RelayServer::CheckTerritory(const ServerRequest& req
       fmt::format("the media token is not valid at the address {}", request.peer_ip));
 }
 
-HttpResponse RelayServer::HandleMediaRequest(ServerRequest& request) {
+Task<HttpResponse> RelayServer::HandleMediaRequest(ServerRequest& request) {
   const Signer signer = GetSigner();
   const bool is_heartbeat = request.method == "POST";
   const Instant now = ReadClock();
@@ -148,22 +152,42 @@ HttpResponse RelayServer::HandleMediaRequest(ServerRequest& request) {
                                               ? heartbeat_verifier_.VerifyToken(text, node_->name())
                                               : VerifyMediaToken(signer, text, node_->name());
   if (!token) {
-    return MakeProblemResponse(403, "invalid_token", "the media token is not valid on this relay");
+    co_return MakeProblemResponse(403, "invalid_token",
+                                  "the media token is not valid on this relay");
   }
   const auto expiry = token->expiry + (is_heartbeat ? kHeartbeatTokenExtension : 0us);
   if (node_->link().GetLedgerTime(GetShardOfStream(token->stream_id), now) > expiry) {
-    return MakeProblemResponse(403, "expired_token", "the media token has expired");
+    co_return MakeProblemResponse(403, "expired_token", "the media token has expired");
   }
   if (is_heartbeat) {
     workers_[GetWorkerOfStream(token->stream_id, workers_.size())]->PostHeartbeat(token->stream_id);
-    return {.status = 204};
+    co_return MakeEmptyResponse();
   }
-  if (std::optional<HttpResponse> refusal = CheckTerritory(request, *token)) return *refusal;
-  if (std::optional<HttpResponse> failure = EvaluatePreconditions(request)) return *failure;
+  if (std::optional<HttpResponse> refusal = CheckTerritory(request, *token)) co_return *refusal;
+  if (std::optional<HttpResponse> failure = EvaluatePreconditions(request)) co_return *failure;
+  if (FindQueryParameter(request.target, kSegmentParameter)) {
+    co_return co_await ServeSegment(request, *token, now);
+  }
   MediaRequest media_request = ParseMediaRequest(request, *token, now);
   media_request.age = request.GetAge();
   ServeMedia(request, media_request);
-  return {};
+  co_return HttpResponse();
+}
+
+Task<HttpResponse> RelayServer::ServeSegment(ServerRequest& request, const MediaToken& token,
+                                             Instant now) {
+  const auto index = FindIntegerParameter(request.target, kSegmentParameter, 0, INT32_MAX);
+  if (!index) co_return MakeErrorResponse(index.error());
+  if (request.method != "GET") co_return MakeGetOnlyResponse("a segment");
+  const auto segment_index = static_cast<uint32_t>(**index);
+  const auto loan = std::make_shared<SocketLoan>();
+  ServeMedia(request,
+             {.stream_id = token.stream_id,
+              .generation = token.generation,
+              .arrival_time = now,
+              .segment_index = segment_index},
+             {}, loan);
+  co_return co_await FinishSegmentRequest(request, segment_index, loan, GetSigner());
 }
 
 Task<HttpResponse> RelayServer::HandleViewerCall(const ViewerRoute& route, ServerRequest& request) {
@@ -195,10 +219,13 @@ void RelayServer::HandleMediaStop(const HttpRequest& request,
 }
 
 void RelayServer::ServeMedia(ServerRequest& request, const MediaRequest& media_request,
-                             HttpHeaders call_fields) {
-  const ViewerConnection::Options options{media_request.is_head, request.is_http_1_0,
+                             HttpHeaders call_fields, std::shared_ptr<SocketLoan> loan) {
+  const ViewerConnection::Options options{media_request.is_head,
+                                          request.is_http_1_0,
                                           resources_.max_transfer_size() / 2,
-                                          !CanLimitRetransmissionTimeout(), request.peer_ip};
+                                          !CanLimitRetransmissionTimeout(),
+                                          request.peer_ip,
+                                          std::move(loan)};
   auto connection = std::make_shared<ViewerConnection>(request.TakeSocket(), options,
                                                        node_->GetMeter(LinkDirection::kEgress),
                                                        std::move(call_fields));

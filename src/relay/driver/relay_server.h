@@ -10,6 +10,7 @@
 #include "relay/driver/heartbeat_verifier.h"
 #include "relay/driver/relay_worker.h"
 #include "relay/driver/retired_key_file.h"
+#include "relay/driver/segment_http.h"
 #include "territory/territory_map.h"
 
 namespace wavelength {
@@ -29,13 +30,15 @@ class RelayServer {
   Status StartWorkers(const RelayConfig& config);
   Status StartNode(const std::filesystem::path& data_directory);
   void HandleCommand(const CommandHandle& command);
-  HttpResponse HandleMediaRequest(ServerRequest& request);
+  Task<HttpResponse> HandleMediaRequest(ServerRequest& request);
+  Task<HttpResponse> ServeSegment(ServerRequest& request, const MediaToken& token, Instant now);
   Task<HttpResponse> HandleViewerCall(const ViewerRoute& route, ServerRequest& request);
   void HandleMediaStop(const HttpRequest& request,
                        const std::shared_ptr<ViewerConnection>& connection);
-  // Takes the connection of `request`. The response also has `call_fields`.
+  // Takes the connection of `request`. The response also has `call_fields`. With a `loan`, the
+  // connection is persistent.
   void ServeMedia(ServerRequest& request, const MediaRequest& media_request,
-                  HttpHeaders call_fields = {});
+                  HttpHeaders call_fields = {}, std::shared_ptr<SocketLoan> loan = nullptr);
   Signer GetSigner() const;
   // The refusal of a request from outside the territory of its token.
   std::optional<HttpResponse> CheckTerritory(const ServerRequest& request,
@@ -50,6 +53,7 @@ class RelayServer {
   std::shared_ptr<RetiredKeyFile> retired_keys_;
   std::unique_ptr<DataNode> node_;
   std::unique_ptr<CallGateway> gateway_;
+  std::unique_ptr<SegmentRedirector> segment_redirector_;
   std::vector<std::unique_ptr<RelayWorker>> workers_;
 };
 

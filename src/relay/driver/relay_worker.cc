@@ -82,7 +82,10 @@ ViewerBacklog RelayWorker::GetViewerBacklog(ViewerConnectionId viewer) {
 
 void RelayWorker::CloseViewer(ViewerConnectionId viewer, bool is_complete) {
   const auto entry = viewers_.extract(viewer);
-  if (is_complete) entry.mapped()->EndResponse();
+  if (!is_complete) return;
+  ViewerConnection& connection = *entry.mapped();
+  if (connection.is_persistent()) thread_.RemoveSocket(connection.descriptor());
+  connection.EndResponse();
 }
 
 void RelayWorker::SendRead(const std::string& origin, const RangeRead& read) {

@@ -38,7 +38,7 @@ Duration ChooseRetransmissionTimeoutLimit(const TcpSendState& state) {
 ViewerConnection::ViewerConnection(StreamSocket socket, const Options& options, TrafficMeter& meter,
                                    HttpHeaders call_fields)
     : socket_(std::move(socket)),
-      flow_(meter, socket_.descriptor()),
+      flow_(std::in_place, meter, socket_.descriptor()),
       bbr_restarter_(socket_.descriptor(), BbrRestarter::InitialAlgorithm::kReno),
       options_(options),
       call_fields_(std::move(call_fields)) {
@@ -48,7 +48,23 @@ ViewerConnection::ViewerConnection(StreamSocket socket, const Options& options, 
   EnableTcpKeepalive(descriptor(), options.writes_within_window ? 1s : 3s);
 }
 
+ViewerConnection::~ViewerConnection() {
+  if (options_.loan) options_.loan->ended.Notify();
+}
+
+void ViewerConnection::ReturnSocket() {
+  flow_.reset();
+  SetResetOnClose(descriptor(), false);
+  options_.loan->socket = std::move(socket_);
+  options_.loan->unsent_output = std::move(pending_output_);
+  std::exchange(options_.loan, nullptr)->ended.Notify();
+}
+
 void ViewerConnection::RefuseRequest(MediaRefusal refusal, std::string_view relay) {
+  if (is_persistent()) {
+    options_.loan->refusal = refusal;
+    return ReturnSocket();
+  }
   pending_output_ =
       FormatMediaRefusal(refusal, relay, /*has_body=*/!options_.is_head, call_fields_);
   EndResponse();
@@ -56,7 +72,8 @@ void ViewerConnection::RefuseRequest(MediaRefusal refusal, std::string_view rela
 
 void ViewerConnection::BeginResponse(const MediaResponse& response, std::string_view relay) {
   const bool is_chunked = !response.has_exact_end && !options_.is_http_1_0;
-  pending_output_ = FormatMediaHeader(response, relay, is_chunked, std::exchange(call_fields_, {}));
+  pending_output_ = FormatMediaHeader(response, relay, is_chunked, std::exchange(call_fields_, {}),
+                                      is_persistent() && !options_.is_http_1_0);
   is_chunked_ = is_chunked && !options_.is_head;
   is_half_closed_ = socket_.HasPeerClosed();
   response_time_ = ReadClock();
@@ -86,7 +103,7 @@ Bytes ViewerConnection::WriteWithinChunk(const PoolMemory& memory, BufferRange r
     range.size = std::min(range.size, remaining_chunk_size_);
   }
   const Bytes size = CopyBody(memory, range);
-  flow_.MarkWritten();
+  flow_->MarkWritten();
   remaining_chunk_size_ -= size;
   return size;
 }
@@ -183,6 +200,7 @@ void ViewerConnection::EndResponse() {
   options_.writes_within_window = false;
   EndBody();
   if (is_chunked_) return;
+  if (is_persistent()) return ReturnSocket();
   SetResetOnClose(descriptor(), false);
   socket_.ShutdownWrite();
 }

@@ -11,6 +11,7 @@
 #include "protocol/http_message.h"
 #include "relay/core/relay_effects.h"
 #include "relay/driver/pool_memory.h"
+#include "relay/driver/socket_loan.h"
 
 namespace wavelength {
 
@@ -26,12 +27,17 @@ class ViewerConnection {
     // For a kernel that cannot limit the interval of window probes.
     bool writes_within_window = false;
     std::string peer_ip;
+    // If set, the connection is persistent: a refusal or a complete response returns the socket.
+    std::shared_ptr<SocketLoan> loan;
   };
 
   // The response also has `call_fields`.
   ViewerConnection(StreamSocket socket, const Options& options, TrafficMeter& meter,
                    HttpHeaders call_fields = {});
+  ViewerConnection(ViewerConnection&&) = delete;
+  ~ViewerConnection();
 
+  bool is_persistent() const { return options_.loan != nullptr; }
   int descriptor() const { return socket_.descriptor(); }
   const std::string& peer_ip() const { return options_.peer_ip; }
 
@@ -41,7 +47,8 @@ class ViewerConnection {
   Bytes WriteBody(const PoolMemory& memory, BufferRange range);
   // Writes the last chunk, by which a viewer knows that its last frame is complete.
   void EndBody();
-  // Requires that the viewer has acknowledged the body, so that the socket has buffer space.
+  // Requires that the viewer has acknowledged the body, so that the socket has buffer space. A
+  // persistent connection requires instead that no poller has it, and permits no later call.
   void EndResponse();
 
   // For a FIN that has just been reported. One that precedes the response may only end the request
@@ -64,6 +71,7 @@ class ViewerConnection {
   ViewerBacklog PollBacklog();
 
  private:
+  void ReturnSocket();
   // These return the size accepted.
   Bytes WriteWithinChunk(const PoolMemory& memory, BufferRange range);
   Bytes CopyBody(const PoolMemory& memory, BufferRange range);
@@ -76,7 +84,7 @@ class ViewerConnection {
   size_t WriteToSocket(std::span<const iovec> buffers, Bytes size);
 
   StreamSocket socket_;
-  TrafficMeter::Flow flow_;
+  std::optional<TrafficMeter::Flow> flow_;  // Until the socket is returned.
   BbrRestarter bbr_restarter_;
   Options options_;
   HttpHeaders call_fields_;  // Until the response has begun.

@@ -22,6 +22,8 @@ struct ModelOptions {
   double cold_cache_viewer_fraction = 0;
   // Of the set-top viewers' seeks: those that play a title with replaces_stream instead.
   double replacing_seek_fraction = 0;
+  // A player that requests segments notices a silent node only by its own timeout, so it can stall.
+  bool excuses_segment_player_stalls = false;
   // Replaces both retentions of ControllerOptions, which are too long to simulate.
   std::optional<Duration> parked_stream_retention;
 };

@@ -86,6 +86,12 @@ void SimulatedCallForwarder::HandleLeaderCommand(const std::string& controller_n
 }
 
 void SimulatedCallForwarder::AddCall(SocketId socket, ViewerCallMessage message) {
+  if (const auto index = message.call.segment_index) {
+    if (auto route = segment_router_.RouteRequest(message.call.stream_id, *index, now())) {
+      Send(socket, *std::move(route));
+      return Close(socket);
+    }
+  }
   message.call.asked_relay = host().name();
   message.call.round_trip = world().topology.profile().access_round_trip;
   const CallClass call_class = GetCallClass(message.call.kind);
@@ -113,6 +119,9 @@ void SimulatedCallForwarder::AnswerViewer(ForwardedCallId id, StreamReply reply)
   const ViewerCall viewer = std::move(calls_.extract(id).mapped());
   call_ids_by_socket_.erase(viewer.socket);
   const StreamCall& call = viewer.message.call;
+  if (call.segment_index && !reply.problem) {
+    segment_router_.SetRoute(call.stream_id, *call.segment_index, reply, now());
+  }
   const bool is_locate = call.kind == StreamCallKind::kLocate;
   if (viewer.message.requests_media && !reply.problem && (is_locate || reply.is_located) &&
       reply.relay == host().name()) {

@@ -4,6 +4,7 @@
 #include <map>
 
 #include "relay/core/call_forwarder.h"
+#include "relay/core/segment_router.h"
 #include "simulation/process/keepalive_monitor.h"
 
 namespace wavelength {
@@ -56,6 +57,7 @@ class SimulatedCallForwarder final : public SimulatedProcess, private CallForwar
   std::map<ForwardedCallId, ViewerCall> calls_;
   std::map<SocketId, ForwardedCallId> call_ids_by_socket_;
   CallForwarder forwarder_;
+  SegmentRouter<StreamId, StreamReply> segment_router_;
 };
 
 }  // namespace wavelength

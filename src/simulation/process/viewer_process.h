@@ -5,7 +5,7 @@
 
 namespace wavelength {
 
-// What the two kinds of simulated viewer share.
+// What the kinds of simulated viewer share.
 class ViewerProcess : public RequestingProcess {
  public:
   enum class Progress { kWaiting, kStarting, kPlaying, kIdle, kFinished };

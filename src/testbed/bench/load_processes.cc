@@ -56,10 +56,11 @@ int ChooseLoadProcessCount(const PeakLoad& load, bool uses_tls) {
 
 Result<std::filesystem::path> WritePortableScenario(Scenario scenario,
                                                     const std::filesystem::path& directory) {
-  if (scenario.max_play_retry_count > 0 || (scenario.load && scenario.load->slow_fraction > 0)) {
+  if (scenario.max_play_retry_count > 0 ||
+      (scenario.load && scenario.load->slow_fraction + scenario.load->hls_fraction > 0)) {
     return MakeInvalidArgument(
-        "--load-executable needs max_play_retry_count = 0 and load.slow_fraction = 0, because it "
-        "gets its viewers as a requests file");
+        "--load-executable needs max_play_retry_count = 0, load.hls_fraction = 0 and "
+        "load.slow_fraction = 0, because it gets its viewers as a requests file");
   }
   WL_ASSIGN_OR_RETURN(const auto requests, OpenRequestSource(scenario));
   scenario.requests_file = directory / "load.csv";

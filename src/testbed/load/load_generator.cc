@@ -8,6 +8,7 @@
 #include "scenario/scenario_cluster.h"
 #include "testbed/load/handshake_threads.h"
 #include "testbed/load/load_viewer.h"
+#include "testbed/load/segment_viewer.h"
 
 namespace wavelength {
 namespace {
@@ -46,6 +47,17 @@ Task<> MaintainRelayList(int region_index, ViewerPopulation& population) {
 
 void ExecuteRequest(const ViewerRequest& request, const TitleGenerator& titles,
                     ViewerPopulation& population) {
+  if (request.plays_hls && request.action == ViewerAction::kPlay) {
+    const auto viewer = std::make_shared<SegmentViewer>(
+        request, titles.DrawRecipe(request.title_index).parameters, population);
+    population.segment_viewers[request.viewer] = viewer;
+    return viewer->Start();
+  }
+  if (const auto entry = population.segment_viewers.find(request.viewer);
+      entry != population.segment_viewers.end()) {
+    if (const auto viewer = entry->second.lock()) return viewer->ApplyRequest(request);
+    population.segment_viewers.erase(entry);
+  }
   const auto viewer = population.viewers.find(request.viewer);
   if (request.action != ViewerAction::kPlay) {
     if (viewer != population.viewers.end()) viewer->second->ApplyRequest(request);
@@ -86,6 +98,9 @@ Task<> RecordLateness(int part_index, ViewerPopulation& population) {
 Task<Bytes> ObserveUntil(Duration time, ViewerPopulation& population) {
   co_await SleepUntil(population.start_time + time);
   for (const auto& [number, viewer] : population.viewers) viewer->AdvancePlayout();
+  for (const auto& [number, entry] : population.segment_viewers) {
+    if (const auto viewer = entry.lock()) viewer->AdvancePlayout();
+  }
   co_return population.played_size;
 }
 

@@ -12,6 +12,7 @@
 
 namespace wavelength {
 
+class SegmentViewer;
 struct ViewerPopulation;
 
 // One viewer of the load generator. It is used only on the thread of its context.
@@ -67,6 +68,7 @@ struct ViewerPopulation {
   std::vector<RelayList> relays_by_region;  // What a viewer knows when it presses play.
   Bytes played_size;                        // Up to each viewer's last event or AdvancePlayout.
   std::unordered_map<int64_t, std::unique_ptr<LoadViewer>> viewers;
+  std::unordered_map<int64_t, std::weak_ptr<SegmentViewer>> segment_viewers;
 };
 
 }  // namespace wavelength

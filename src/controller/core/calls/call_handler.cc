@@ -48,6 +48,7 @@ pb::StreamRequest MakeStreamRequest(const StreamCall& call, const PlacedTitle* t
   request.set_is_stock_player(call.is_stock_player);
   request.set_cannot_reconnect(call.cannot_reconnect);
   request.set_awaits_burst(call.awaits_burst);
+  request.set_segment_window_us(call.segment_window.count());
   request.set_guard_margin_us(ComputeGuardMargin(call.round_trip).count());
   return request;
 }
@@ -497,6 +498,7 @@ void CallHandler::ExecuteResume(CallId id, const StreamCall& call, StreamEntry& 
 }
 
 void CallHandler::ExecuteLocate(CallId id, const StreamCall& call, StreamEntry& entry) {
+  if (call.segment_index) return ExecuteSegmentLocate(id, call, entry);
   if (AwaitsDisconnectReport(context_, entry, calls_.Find(id)->arrival_time)) {
     return retries_.push_back(id);
   }

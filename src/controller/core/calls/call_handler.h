@@ -49,6 +49,8 @@ class CallHandler {
   void ExecutePause(CallId id, const StreamCall& call, const StreamEntry& entry);
   void ExecuteResume(CallId id, const StreamCall& call, StreamEntry& entry);
   void ExecuteLocate(CallId id, const StreamCall& call, StreamEntry& entry);
+  // In segment_calls.cc.
+  void ExecuteSegmentLocate(CallId id, const StreamCall& call, StreamEntry& entry);
   void ContinueFromClient(CallId id, const StreamCall& call, StreamEntry& entry);
 
   // Refuses a call for media if its sender may not see the stream's title. Returns whether it did.

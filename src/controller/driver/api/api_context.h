@@ -48,6 +48,7 @@ struct ApiContext {
 
 // docs/api.md describes the routes.
 void AddStreamRoutes(HttpRouter& router, const ApiContext& context);
+void AddHlsRoutes(HttpRouter& router, const ApiContext& context);
 void AddTitleRoutes(HttpRouter& router, const ApiContext& context);
 void AddRelayRoutes(HttpRouter& router, const ApiContext& context);
 void AddOperatorRoutes(HttpRouter& router, const ApiContext& context);

@@ -10,8 +10,6 @@
 namespace wavelength {
 namespace {
 
-constexpr Bytes kDefaultBufferSize = 4_MiB;
-
 // The only player that returns to the original URL without being told to. It also offers seeks
 // whenever it can do that; see journal/stock-players.md.
 bool IsMpv(const ServerRequest& request) {
@@ -19,21 +17,8 @@ bool IsMpv(const ServerRequest& request) {
   return user_agent.starts_with("libmpv") || user_agent.starts_with("mpv");
 }
 
-// The query has the fields of POST /v1/streams.
-Result<StreamCall> DecodeQuery(const ServerRequest& request, double byte_scale) {
-  boost::json::object body{{"title", request.path_parameters[0]},
-                           {"buffer_bytes", kDefaultBufferSize.ScaleBy(byte_scale).count()},
-                           {"stock_player", true}};
-  for (const char* name : {"region", "viewer"}) {
-    if (const auto text = FindQueryParameter(request.target, name)) body[name] = *text;
-  }
-  for (const char* name : {"buffer_bytes", "position_s", "max_rate_bps", "max_wait_s"}) {
-    if (const auto text = FindQueryParameter(request.target, name)) {
-      const Result<boost::json::value> number = ParseJson(*text);
-      body[name] = number ? *number : boost::json::value(*text);
-    }
-  }
-  WL_ASSIGN_OR_RETURN(StreamCall call, DecodePlayCall({.body = FormatJson(body)}));
+Result<StreamCall> DecodeQuery(const ServerRequest& request) {
+  WL_ASSIGN_OR_RETURN(StreamCall call, DecodePlayQuery(request, "ts"));
   WL_ASSIGN_OR_RETURN(const auto reconnects,
                       FindIntegerParameter(request.target, "reconnects", 0, 1));
   call.cannot_reconnect = reconnects.value_or(IsMpv(request)) == 0;
@@ -98,7 +83,7 @@ class StockPlayerHandler {
 
   Result<Calls> DecodeCalls(ServerRequest& request) const {
     Calls calls;
-    WL_ASSIGN_OR_RETURN(calls.play, DecodeQuery(request, context_.config.byte_scale));
+    WL_ASSIGN_OR_RETURN(calls.play, DecodeQuery(request));
     WL_ASSIGN_OR_RETURN(calls.locate, DecodeLocateCall(request));
     calls.locate.seeks_by_offset = IsMpv(request);
     service_.DescribeRoute(request, calls.locate);
@@ -240,6 +225,22 @@ class StockPlayerHandler {
 };
 
 }  // namespace
+
+Result<StreamCall> DecodePlayQuery(const ServerRequest& request, std::string_view format) {
+  boost::json::object body{
+      {"title", request.path_parameters[0]}, {"stock_player", true}, {"format", format}};
+  for (const char* name : {"region", "viewer"}) {
+    if (const auto text = FindQueryParameter(request.target, name)) body[name] = *text;
+  }
+  for (const char* name :
+       {"buffer_bytes", "position_s", "max_rate_bps", "max_wait_s", "window_s"}) {
+    if (const auto text = FindQueryParameter(request.target, name)) {
+      const Result<boost::json::value> number = ParseJson(*text);
+      body[name] = number ? *number : boost::json::value(*text);
+    }
+  }
+  return DecodePlayCall({.body = FormatJson(body)});
+}
 
 HttpHandler MakeStockPlayerHandler(const ApiContext& context) {
   return std::bind_front(&StockPlayerHandler::HandleRequest,

@@ -8,6 +8,10 @@ namespace wavelength {
 namespace {
 
 constexpr Duration kMediaTokenLifetime = 5min;
+// One token serves all segments of a playback, so that none needs the leader. A later plan or the
+// end of the stream still invalidates it.
+constexpr Duration kSegmentTokenLifetime = 24h;
+constexpr Bytes kStockPlayerBufferSize = 4_MiB;
 constexpr Duration kMaxRelayWait = 60s;
 constexpr Duration kLocateRetryDelay = 200ms;
 
@@ -39,6 +43,12 @@ void StreamService::DescribeRoute(ServerRequest& request, StreamCall& call) cons
 }
 
 Status StreamService::PreparePlay(ServerRequest& request, StreamCall& call) const {
+  if (call.segment_window > 0s && !context_.config.http.serves_hls) {
+    return MakeError(ErrorCode::kNotFound, "HLS is off; http.serves_hls turns it on");
+  }
+  if (call.buffer_size == 0_B) {
+    call.buffer_size = kStockPlayerBufferSize.ScaleBy(context_.config.byte_scale);
+  }
   DescribeRoute(request, call);
   PlayCaller caller{.ip = context_.shard_router.GetClientIp(request),
                     .idempotency_key = std::string(request.headers.Get("Idempotency-Key"))};
@@ -78,6 +88,10 @@ Task<ApiReply> StreamService::ExecuteCall(StreamCall call) const {
     reply.path_prefix = path_prefix_;
     reply.media_url = fmt::format("{}/v1/streams/{}/media/{}", public_url_, reply.public_id,
                                   stream.playback_index);
+    if (stream.is_segmented) {
+      reply.manifest_url =
+          fmt::format("{}/v1/streams/{}/hls/master.m3u8", public_url_, reply.public_id);
+    }
     if (!stream.relay.empty() && (kind == StreamCallKind::kPlay || kind == StreamCallKind::kGet)) {
       // No plan has generation 0, so the token gets no media.
       reply.heartbeat_url = SignRelayUrl(stream, /*generation=*/0);
@@ -88,7 +102,8 @@ Task<ApiReply> StreamService::ExecuteCall(StreamCall call) const {
 }
 
 std::string StreamService::SignRelayUrl(const StreamReply& stream, uint64_t generation) const {
-  const MediaToken token{stream.stream_id, generation, stream.ledger_time + kMediaTokenLifetime,
+  const Duration lifetime = stream.is_segmented ? kSegmentTokenLifetime : kMediaTokenLifetime;
+  const MediaToken token{stream.stream_id, generation, stream.ledger_time + lifetime,
                          generation == 0 ? "" : stream.territory};
   const Signer signer =
       context_.secret.GetSigner(FormatRelayKeyPath(context_.self.shard, stream.relay));
@@ -99,7 +114,9 @@ std::string StreamService::SignRelayUrl(const StreamReply& stream, uint64_t gene
 Task<ApiReply> StreamService::LocateMedia(ServerRequest& request, StreamCall call) const {
   DescribeRoute(request, call);
   ApiReply reply;
-  if (IsProbeRequest(request)) {
+  if (call.segment_index) {
+    reply = co_await ExecuteCall(std::move(call));
+  } else if (IsProbeRequest(request)) {
     call.kind = StreamCallKind::kHeartbeat;
     call.is_probe = true;
     reply = co_await ExecuteCall(call);

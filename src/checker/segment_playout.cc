@@ -1,0 +1,154 @@
+#include "checker/segment_playout.h"
+
+#include <algorithm>
+
+namespace wavelength {
+
+using enum ViewerEventKind;
+
+SegmentPlayout::SegmentPlayout(Options options, Duration position, Duration request_time)
+    : options_(std::move(options)), awaited_start_({kStarted, request_time}) {
+  MoveTo(position);
+}
+
+void SegmentPlayout::MoveTo(Duration position) {
+  const std::vector<Duration>& times = options_.segment_times;
+  next_segment_index_ =
+      std::upper_bound(times.begin() + 1, times.end() - 1, position) - times.begin() - 1;
+  position_ = position;
+  next_frame_index_.reset();
+  unplayed_segments_.clear();
+}
+
+void SegmentPlayout::Seek(Duration position, Duration now) {
+  Advance(now);
+  if (is_finished_) return;
+  RecordFailure(now);
+  RecordEvent(kSeekStarted, now);
+  awaited_start_ = {kSeekCompleted, now};
+  is_paused_ = false;
+  MoveTo(position);
+}
+
+void SegmentPlayout::SetPaused(bool is_paused, Duration now) {
+  Advance(now);
+  if (is_finished_ || std::exchange(is_paused_, is_paused) == is_paused) return;
+  if (is_paused) return RecordEvent(kPaused, now);
+  if (!awaited_start_ || awaited_start_->kind == kStallEnded) awaited_start_ = {kResumed, now};
+  StartIfBuffered(now);
+}
+
+void SegmentPlayout::Finish(ViewerEventKind kind, std::string detail, Duration now) {
+  Advance(now);
+  if (!std::exchange(is_finished_, true)) RecordEvent(kind, now, 0, std::move(detail));
+}
+
+void SegmentPlayout::RecordSuspension(Duration now) {
+  Advance(now);
+  if (is_finished_ || std::exchange(is_suspended_, true)) return;
+  RecordEvent(kSuspended, now);
+  if (awaited_start_ && awaited_start_->kind == kStallEnded) awaited_start_ = {kResumed};
+}
+
+void SegmentPlayout::BeginSegment(const std::string& relay, Duration now) {
+  Advance(now);
+  if (relay != relay_) RecordFailure(now);
+  relay_ = relay;
+  if (std::exchange(is_suspended_, false) && is_playing()) RecordEvent(kResumed, now, rendition_);
+  // A playback's first connection is recorded once its first frame's index is known.
+  if (next_frame_index_ && !std::exchange(is_connected_, true)) {
+    RecordEvent(kConnected, now, *next_frame_index_, relay_);
+  }
+}
+
+void SegmentPlayout::RecordFailure(Duration now) {
+  Advance(now);
+  if (std::exchange(is_connected_, false) && !is_finished_) {
+    RecordEvent(kDisconnected, now, *next_frame_index_ - 1);
+  }
+}
+
+void SegmentPlayout::CompleteSegment(std::span<const ParsedFrame> frames, Duration now) {
+  Advance(now);
+  if (is_finished_) return;
+  if (frames.empty()) return Finish(kCorrupt, "", now);
+  if (!std::exchange(is_connected_, true)) RecordEvent(kConnected, now, frames[0].index, relay_);
+  VerifyFrames(frames, now);
+  BufferedSegment segment{GetBufferEnd(), frames[0].rendition};
+  for (const ParsedFrame& frame : frames) segment.size += frame.size;
+  unplayed_segments_.push_back(segment);
+  ++next_segment_index_;
+  StartIfBuffered(now);
+}
+
+void SegmentPlayout::VerifyFrames(std::span<const ParsedFrame> frames, Duration now) {
+  // A playlist rounds each duration to a microsecond.
+  const bool has_right_start =
+      frames[0].is_keyframe && std::chrono::abs(frames[0].decode_time - GetBufferEnd()) < 5ms;
+  for (const ParsedFrame& frame : frames) {
+    const uint32_t expected_index = next_frame_index_.value_or(frame.index);
+    next_frame_index_ = frame.index + 1;
+    if (frame.index != expected_index) {
+      RecordEvent(frame.index > expected_index ? kGap : kDuplicate, now, frame.index);
+    } else if (frame.is_corrupt || !has_right_start || frame.rendition != frames[0].rendition) {
+      RecordEvent(kCorrupt, now, frame.index);
+    }
+  }
+}
+
+void SegmentPlayout::StartIfBuffered(Duration now) {
+  if (!awaited_start_ || is_paused_ || position_ >= GetBufferEnd()) return;
+  // No server can deliver the next segment within a remainder that is shorter than a request.
+  if (!HasLastSegment() && !unplayed_segments_.empty() &&
+      unplayed_segments_.back().start_time < position_)
+    return;
+  if (!unplayed_segments_.empty() && unplayed_segments_[0].start_time <= position_) {
+    rendition_ = unplayed_segments_[0].rendition;
+  }
+  const AwaitedStart start = *std::exchange(awaited_start_, std::nullopt);
+  RecordEvent(start.kind, now, rendition_, {}, now - start.request_time.value_or(now));
+}
+
+Duration SegmentPlayout::Advance(Duration now) {
+  const Duration elapsed = now - std::exchange(advance_time_, now);
+  if (!is_playing()) return Duration::max();
+  position_ += elapsed;
+  while (!unplayed_segments_.empty() && unplayed_segments_[0].start_time <= position_) {
+    const BufferedSegment segment = unplayed_segments_[0];
+    unplayed_segments_.erase(unplayed_segments_.begin());
+    played_size_ += segment.size;
+    if (std::exchange(rendition_, segment.rendition) != segment.rendition) {
+      RecordEvent(kRenditionChanged, now - (position_ - segment.start_time), rendition_);
+    }
+  }
+  if (position_ < GetBufferEnd()) {
+    Duration next_position =
+        unplayed_segments_.empty() ? GetBufferEnd() : unplayed_segments_[0].start_time;
+    if (const Duration request_position = GetBufferEnd() - options_.window;
+        request_position > position_) {
+      next_position = std::min(next_position, request_position);
+    }
+    return now + (next_position - position_);
+  }
+  const Duration end_time = now - (std::exchange(position_, GetBufferEnd()) - GetBufferEnd());
+  if (HasLastSegment()) {
+    is_finished_ = true;
+    RecordEvent(kEnded, end_time, 0, "finished");
+  } else {
+    awaited_start_ = {is_suspended_ ? kResumed : kStallEnded};
+    if (!is_suspended_) RecordEvent(kStalled, end_time, next_frame_index_.value_or(0));
+  }
+  return Duration::max();
+}
+
+bool SegmentPlayout::NeedsSegment() const {
+  return !is_finished_ && !HasLastSegment() && GetBufferEnd() - position_ <= options_.window;
+}
+
+void SegmentPlayout::RecordEvent(ViewerEventKind kind, Duration time, int64_t value,
+                                 std::string detail, Duration latency) const {
+  options_.record_event(
+      {time, options_.viewer, options_.stream_id, kind, latency, value, std::move(detail)});
+}
+
+}  // namespace wavelength

@@ -1,0 +1,93 @@
+#pragma once
+
+#include <functional>
+#include <optional>
+#include <span>
+
+#include "checker/viewer_event.h"
+#include "media/frame_parser.h"
+
+namespace wavelength {
+
+// hls.js repeats a failed request after this time.
+inline constexpr Duration kSegmentRetryDelay = 1s;
+
+// The buffer and the playout clock of a generated player that requests segments, modelled on
+// hls.js. It plays only complete segments, and discards its buffer at a seek. It starts on the
+// first segment, or on the second if its position lies inside the first. It verifies their frames,
+// and records its viewer's history from the admission on. Times count from the start of the load.
+// Pure and single-threaded.
+class SegmentPlayout {
+ public:
+  struct Options {
+    int64_t viewer = 0;
+    StreamId stream_id = 0;
+    std::vector<Duration> segment_times;  // When each segment starts, and then the title's end.
+    Duration window{};                    // It requests no segment that starts further ahead.
+    std::function<void(ViewerEvent)> record_event;
+  };
+
+  // The playout is to start at `position`. Its latency counts from `request_time`.
+  SegmentPlayout(Options options, Duration position, Duration request_time);
+
+  // Each of these calls Advance first.
+  void Seek(Duration position, Duration now);
+  void SetPaused(bool is_paused, Duration now);
+  // Records kEnded, or kLost, with `detail`.
+  void Finish(ViewerEventKind kind, std::string detail, Duration now);
+  // A controller has said that the stream is suspended.
+  void RecordSuspension(Duration now);
+  // The response for next_segment_index() has begun.
+  void BeginSegment(const std::string& relay, Duration now);
+  void CompleteSegment(std::span<const ParsedFrame> frames, Duration now);
+  // A request has failed. The part of its segment that has arrived is lost.
+  void RecordFailure(Duration now);
+
+  // Moves the playout position. Returns when to call it again, or Duration::max().
+  Duration Advance(Duration now);
+
+  uint32_t next_segment_index() const { return next_segment_index_; }
+  // As of the last Advance.
+  bool NeedsSegment() const;
+  bool is_playing() const { return !awaited_start_ && !is_paused_ && !is_finished_; }
+  bool is_paused() const { return is_paused_; }
+  bool is_finished() const { return is_finished_; }
+  // The size of the segments whose playout has begun since the previous call.
+  Bytes TakePlayedSize() { return std::exchange(played_size_, 0_B); }
+
+ private:
+  struct BufferedSegment {
+    Duration start_time;
+    int rendition;
+    Bytes size;
+  };
+  struct AwaitedStart {
+    ViewerEventKind kind;
+    std::optional<Duration> request_time;
+  };
+
+  Duration GetBufferEnd() const { return options_.segment_times[next_segment_index_]; }
+  bool HasLastSegment() const { return next_segment_index_ + 1 == options_.segment_times.size(); }
+  void MoveTo(Duration position);
+  void VerifyFrames(std::span<const ParsedFrame> frames, Duration now);
+  void StartIfBuffered(Duration now);
+  void RecordEvent(ViewerEventKind kind, Duration time, int64_t value = 0, std::string detail = {},
+                   Duration latency = {}) const;
+
+  Options options_;
+  uint32_t next_segment_index_ = 0;
+  std::optional<uint32_t> next_frame_index_;        // Absent until a playback's first segment.
+  std::vector<BufferedSegment> unplayed_segments_;  // Their playout has not begun.
+  Duration position_{};
+  Duration advance_time_{};
+  std::optional<AwaitedStart> awaited_start_;  // Absent while the clock may run.
+  int rendition_ = 0;
+  std::string relay_;          // Of the present response, or else of the last.
+  bool is_connected_ = false;  // kConnected is the last event about relay_.
+  bool is_paused_ = false;
+  bool is_suspended_ = false;
+  bool is_finished_ = false;
+  Bytes played_size_;
+};
+
+}  // namespace wavelength
