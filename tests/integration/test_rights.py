@@ -45,6 +45,9 @@ def configure_rights(text):
         [[territory]]
         name = "home"
         subnet_file = "home.txt"
+        [[territory]]
+        name = "this_host-1"
+        subnets = ["127.0.0.1"]
         """
 
 
@@ -217,7 +220,7 @@ def test_token_permits_only_its_titles(site):
 
 
 @pytest.mark.parametrize("option, value, message", [
-    ("--territories", "hmoe", 'no [[territory]] named "hmoe"; it has home'),
+    ("--territories", "hmoe", 'no [[territory]] named "hmoe"; it has home, this_host-1'),
     ("--territories", "", "neither a list of territory names"),
     ("--available-from", "2099-01-01T20:15", "has no UTC offset"),
     ("--available-until", "", "neither an ISO 8601 time")])
@@ -267,6 +270,19 @@ def test_stream_limit_counts_the_addresses_that_a_trusted_proxy_states(tmp_path)
             response = request_play(site, address, "film", node, region=None,
                                     headers={"X-Forwarded-For": forwarded_address})
             assert response.status == expected_status, (node, forwarded_address, response.body)
+
+
+def test_library_and_viewer_page_play_inside_a_territory(site, browser):
+    ingest_subtitled_clip(site, "local", "--territories", "home,this_host-1")
+    token = sign_viewer_token(site.read_secret("viewer_key"), "resident")
+    (site.root / "viewer_token").write_text(token)
+    site.run_command("play", "local", "--output", site.root / "local.ts",
+                     "--viewer-token-file", site.root / "viewer_token")
+    assert (site.root / "local.ts").stat().st_size > 10_000
+    browser.execute_cdp_cmd("Security.setIgnoreCertificateErrors", {"ignore": True})
+    browser.get(f"{site.url}/#title=local&viewer_token={token}")
+    browser.find_match("#play").click()
+    browser.wait_for_playback_past(0)
 
 
 def test_viewer_page_explains_an_embargo_and_a_territory(site, browser):
