@@ -35,6 +35,7 @@ paths:
                 stock_player: {type: boolean}
                 format: {enum: [ts, hls], default: ts}
                 window_s: {type: number, minimum: 8, default: 28}
+                replaces_stream: {type: string}
                 sequence: {type: integer, minimum: 0}
       responses:
         "201": {$ref: "#/components/responses/Stream"}
@@ -662,6 +663,11 @@ components:
         rendition: {type: integer}
         first_frame_index: {type: integer, description: Where this rendition starts}
         position_s: {type: number}
+        planned_switches:
+          description: The rendition switches after the start of this plan
+          type: array
+          items:
+            properties: {position_s: {type: number}, rendition: {type: integer}}
         send_schedule: {$ref: "#/components/schemas/CurvePoint"}
         fetch_schedule: {$ref: "#/components/schemas/CurvePoint"}
     Event:

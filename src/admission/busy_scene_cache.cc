@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "admission/playback_position.h"
 #include "smoothing/guard_time.h"
 
 namespace wavelength {
@@ -22,13 +23,29 @@ void BusySceneCache::WriteBusyScenes(const PlannedStream& stream, pb::StreamPlan
   const Reservation& reservation = stream.reservation;
   const HopSchedule& send = *reservation.send;
   const auto [join_time, join_offset] = send.prefix.back();
-  // The plan's decoded bound covers the bytes before the last splice.
-  const Bytes splice_offset = reservation.splices.back().stream_offset;
-  for (const BusyScene& scene : FindBusyScenes(
-           stream.ladder[reservation.rendition()].keyframes(), send.offset_shift,
-           send.ListPoints(join_time + kFullGuardTime), send.stored->buffer_size(), join_offset)) {
-    AddScene(std::max(scene.begin_offset, splice_offset), std::min(scene.end_offset, join_offset),
-             scene.guard_time, plan);
+  const Polyline points = send.ListPoints(join_time + kFullGuardTime);
+  const std::vector<StreamSplice>& splices = reservation.splices;
+  // The plan's decoded bound covers the bytes before this splice.
+  const size_t first_index =
+      CountSplicesWithoutScenes(stream.ladder, splices, reservation.GetStartPoint().offset) - 1;
+  for (size_t index = first_index; index < splices.size(); ++index) {
+    const StreamSplice& splice = splices[index];
+    const Bytes end_offset =
+        index + 1 < splices.size() ? splices[index + 1].stream_offset : join_offset;
+    // A scene downgrade fills less of the buffer than the relay's estimate assumes.
+    if (splice.rendition != reservation.rendition()) {
+      AddScene(splice.stream_offset, end_offset, kMinGuardTime, plan);
+      continue;
+    }
+    const Duration begin_time = index == first_index
+                                    ? points.front().time
+                                    : FindLastTimeAtOffset(points, splice.stream_offset);
+    for (const BusyScene& scene : FindBusyScenes(
+             stream.ladder[splice.rendition].keyframes(), GetOffsetShift(stream.ladder, splice),
+             ClipPolyline(points, begin_time), send.stored->buffer_size(), end_offset)) {
+      AddScene(std::max(scene.begin_offset, splice.stream_offset),
+               std::min(scene.end_offset, end_offset), scene.guard_time, plan);
+    }
   }
   for (const BusyScene& scene : GetStoredScenes(stream)) {
     AddScene(std::max(scene.begin_offset + send.offset_shift, join_offset),

@@ -268,6 +268,37 @@ PlanOutcome Planner::AdmitStream(StreamId id, std::shared_ptr<const PlacedTitle>
   return StreamChange{id, pb::CAUSE_PLAY, pb::CLOCK_STARTS_ON_CONNECT};
 }
 
+PlanOutcome Planner::ReplaceStream(StreamId replaced_id, StreamId id,
+                                   std::shared_ptr<const PlacedTitle> title,
+                                   const pb::StreamRequest& request, LedgerTime now,
+                                   bool can_await_probe, std::optional<NodeIndex> preferred_relay) {
+  Components& state = components_->AdvanceTo(now);
+  PlannedStream requested = MakeStream(state.ledger, id, std::move(title), request);
+  requested.preferred_relay = preferred_relay;
+  if (auto refusal = CheckPosition(*requested.title->title, requested.requested_position))
+    return *refusal;
+  if (auto refusal = SetPlayableRenditions(requested)) return *refusal;
+  if (auto refusal = CheckSegmentDuration(requested)) return *refusal;
+
+  const PlannedStream& stream = state.streams.Insert(std::move(requested));
+  const PlannedStream& replaced = state.streams.Get(replaced_id);
+  const bool has_capacity = replaced.reservation.has_path() && replaced.region == stream.region;
+  const NodeIndex relay = replaced.reservation.path.relay;
+  state.streams.BeginReplacement(replaced);
+  const PlacementFailure failure =
+      has_capacity ? state.placer.PlanReplacement(stream, relay, can_await_probe)
+                   : state.placer.PlanAdmission(stream);
+  if (failure) {
+    state.streams.AbortChange(replaced_id);
+    state.streams.Erase(id);
+    return MakeRefusal(*failure);
+  }
+  state.streams.HoldReplacedLoad(replaced_id, stream);
+  state.cache_policy.CountRequest(stream, 0);
+  state.window_policy.CountPlay(stream);
+  return StreamChange{.stream_id = id, .replaced_stream_id = replaced_id};
+}
+
 PlanOutcome Planner::SeekStream(StreamId id, Duration position, LedgerTime now) {
   Components& state = components_->AdvanceTo(now);
   const PlannedStream& stream = state.streams.Get(id);
@@ -497,24 +528,26 @@ bool Planner::IsRegionServed(std::string_view region) const {
 StreamSummary Planner::SummarizeStream(StreamId id) const {
   const PlannedStream& stream = components_->streams.Get(id);
   const Reservation& reservation = stream.reservation;
-  return {.state = reservation.state,
-          .path = reservation.has_path() ? std::optional(reservation.path) : std::nullopt,
-          .title = stream.title.get(),
-          .region = stream.region->name,
-          .client_buffer_size = stream.client_buffer_size,
-          .rendition = static_cast<int>(reservation.rendition()),
-          .is_protected = reservation.is_protected(),
-          .is_cache_fill = reservation.is_cache_fill(),
-          .is_stock_player = stream.is_stock_player,
-          .cannot_reconnect = stream.cannot_reconnect,
-          .is_segmented = stream.segment_window > 0s,
-          .startup_delay = reservation.startup_delay,
-          .guard_margin = stream.guard_margin,
-          .first_frame_index = stream.first_keyframe.frame_index,
-          .first_frame_time = stream.first_keyframe.time,
-          .start_offset = reservation.GetStartPoint().offset,
-          .planned_at = reservation.planned_at,
-          .queue_deadline = reservation.queue_deadline};
+  return {
+      .state = reservation.state,
+      .path = reservation.has_path() ? std::optional(reservation.path) : std::nullopt,
+      .title = stream.title.get(),
+      .region = stream.region->name,
+      .client_buffer_size = stream.client_buffer_size,
+      .rendition = static_cast<int>(reservation.rendition()),
+      .has_scene_downgrades = FindSceneDowngradeTime(stream, reservation.planned_at).has_value(),
+      .is_protected = reservation.is_protected(),
+      .is_cache_fill = reservation.is_cache_fill(),
+      .is_stock_player = stream.is_stock_player,
+      .cannot_reconnect = stream.cannot_reconnect,
+      .is_segmented = stream.segment_window > 0s,
+      .startup_delay = reservation.startup_delay,
+      .guard_margin = stream.guard_margin,
+      .first_frame_index = stream.first_keyframe.frame_index,
+      .first_frame_time = stream.first_keyframe.time,
+      .start_offset = reservation.GetStartPoint().offset,
+      .planned_at = reservation.planned_at,
+      .queue_deadline = reservation.queue_deadline};
 }
 
 bool Planner::UsesResource(StreamId id, ResourceId resource) const {

@@ -166,6 +166,12 @@ PlaybackPosition ResolveReconnectPosition(const PlannedStream& stream, StreamPro
 std::optional<PlaybackPosition> SwitchRendition(const PlannedStream& stream,
                                                 PlaybackPosition position, uint32_t rendition) {
   std::vector<StreamSplice>& splices = position.splices;
+  if (const size_t count =
+          CountSplicesWithoutScenes(stream.ladder, splices, position.min_switch_offset);
+      count < splices.size()) {
+    position.fetched_offset = std::min(position.fetched_offset, splices[count].stream_offset);
+    splices.resize(count);
+  }
   if (rendition == position.rendition()) return position;
   // A switch to `rendition` that is already planned stays at its keyframe. A client names only its
   // rendition, which could not tell two such switches apart.
@@ -187,6 +193,29 @@ std::optional<PlaybackPosition> SwitchRendition(const PlannedStream& stream,
   }
   position.fetched_offset = std::min(position.fetched_offset, splices.back().stream_offset);
   return position;
+}
+
+size_t CountSplicesWithoutScenes(RenditionLadder ladder, std::span<const StreamSplice> splices,
+                                 Bytes offset) {
+  size_t count = splices.size();
+  while (count > 1 && splices[count - 1].stream_offset > offset &&
+         splices[count - 1].rendition < splices[count - 2].rendition &&
+         GetSpliceKeyframe(ladder, splices[count - 1]).time >
+             EstimateDecodeTime(ladder, splices, offset) + kMinSceneDuration) {
+    --count;
+    if (count > 1 && splices[count - 1].stream_offset >= offset) --count;
+  }
+  return count;
+}
+
+std::optional<Duration> FindSceneDowngradeTime(const PlannedStream& stream, LedgerTime now) {
+  const std::vector<StreamSplice>& splices = stream.reservation.splices;
+  if (splices.size() < 2 || !stream.reservation.send) return std::nullopt;
+  const size_t count = CountSplicesWithoutScenes(stream.ladder, splices,
+                                                 EstimatePosition(stream.reservation, now).offset);
+  if (count == splices.size()) return std::nullopt;
+  const bool has_begun = splices[count].rendition < splices[count - 1].rendition;
+  return GetSpliceKeyframe(stream.ladder, splices[has_begun ? count - 1 : count]).time;
 }
 
 void DropLaterSplices(RenditionLadder ladder, PlaybackPosition& position) {

@@ -40,6 +40,18 @@ inline constexpr size_t kMaxSpliceCount = 2000;
 std::optional<PlaybackPosition> SwitchRendition(const PlannedStream& stream,
                                                 PlaybackPosition position, uint32_t rendition);
 
+// A scene downgrade is a switch to the lowest rendition and a later one back, both planned far
+// ahead. The second is more than this after the first; any other upgrade is nearer to the sent
+// offset.
+inline constexpr Duration kMinSceneDuration = 30s;
+
+// The number of `splices` without those of the scene downgrades from `offset` on.
+size_t CountSplicesWithoutScenes(RenditionLadder ladder, std::span<const StreamSplice> splices,
+                                 Bytes offset);
+
+// The decode time at which the present or next scene downgrade of a playing stream begins, if any.
+std::optional<Duration> FindSceneDowngradeTime(const PlannedStream& stream, LedgerTime now);
+
 // Removes the splices after the next keyframe, for a viewer that has returned to an earlier offset.
 // They would keep a lower rendition from starting at that keyframe.
 void DropLaterSplices(RenditionLadder ladder, PlaybackPosition& position);

@@ -79,7 +79,11 @@ void AppendPoint(SchedulePoint point, pb::Polyline& polyline) {
 
 void EncodeDecodedBound(const PlannedStream& stream, pb::StreamPlan& plan) {
   constexpr Duration kMaxDeferralDuration = 16s;
-  const std::vector<StreamSplice>& splices = stream.reservation.splices;
+  // The plan's busy scenes cover its scene downgrades.
+  const auto splices =
+      std::span(stream.reservation.splices)
+          .first(CountSplicesWithoutScenes(stream.ladder, stream.reservation.splices,
+                                           stream.reservation.GetStartPoint().offset));
   const Duration begin_time = std::max(stream.reservation.GetStartPoint().time,
                                        GetSpliceKeyframe(stream.ladder, splices.front()).time);
   const Duration end_time = std::max(
@@ -87,7 +91,7 @@ void EncodeDecodedBound(const PlannedStream& stream, pb::StreamPlan& plan) {
       std::min(stream.reservation.initial_guard.growth_clock, begin_time + kMaxDeferralDuration));
   if (begin_time >= end_time) return;
   for (const SchedulePoint point :
-       StreamBounds(stream.ladder, splices)
+       StreamBounds(stream.ladder, stream.reservation.splices)
            .BuildMaxDecodedBytes(begin_time, end_time + kFullGuardTime)) {
     AppendPoint(point, *plan.mutable_decoded_bound());
   }
@@ -171,6 +175,8 @@ void EncodeReservation(const PlannedStream& stream, pb::Reservation& message) {
   message.set_has_floor_backup(reservation.has_floor_backup);
   message.set_send_floor_bps(reservation.send_floor.count());
   message.set_fetch_floor_bps(reservation.fetch_floor.count());
+  message.set_floor_fraction(reservation.varying_floor.fraction);
+  message.set_max_floor_bps(reservation.varying_floor.max_rate.count());
   message.set_relay_buffer_bytes(reservation.relay_buffer_size.count());
   message.set_backup_buffer_bytes(reservation.backup_buffer_size.count());
   message.set_planned_at_us(reservation.planned_at.count());
@@ -194,6 +200,7 @@ Reservation DecodeReservation(RenditionLadder ladder, const pb::Reservation& mes
       .has_floor_backup = message.has_floor_backup(),
       .send_floor = Rate(message.send_floor_bps()),
       .fetch_floor = Rate(message.fetch_floor_bps()),
+      .varying_floor = {message.floor_fraction(), Rate(message.max_floor_bps())},
       .relay_buffer_size = Bytes(message.relay_buffer_bytes()),
       .backup_buffer_size = Bytes(message.backup_buffer_bytes()),
       .planned_at = LedgerTime(message.planned_at_us()),

@@ -1,5 +1,6 @@
 #include "admission/stream_table.h"
 
+#include "admission/placement/scene_downgrade.h"
 #include "admission/playback_position.h"
 #include "base/check.h"
 #include "base/prefetch.h"
@@ -133,6 +134,19 @@ StreamChange StreamTable::EndStream(const PlannedStream& stream, pb::ChangeCause
   return {stream.id, cause, pb::CLOCK_STOPPED};
 }
 
+void StreamTable::BeginReplacement(const PlannedStream& stream) {
+  EndStream(stream, pb::CAUSE_STOP);
+  ledger_.AddHold(std::exchange(pending_changes_.at(stream.id).hold, {}), -1);
+}
+
+void StreamTable::HoldReplacedLoad(StreamId replaced_id, const PlannedStream& successor) {
+  PendingChange& change = pending_changes_.at(replaced_id);
+  if (!change.confirmed.has_path()) return;
+  next_load_.Compute(successor.reservation, ledger_.scale(), ledger_.now());
+  AddHolds(change, &ComputeLoad(change.confirmed), successor.reservation, &next_load_);
+  load_key_ = {};
+}
+
 void StreamTable::SetSharedLink(SharedLinkIndex index, LinkScope scope) {
   const LedgerResource& link = ledger_.GetResource(ResourceId::ForSharedLink(index));
   const bool has_new_members = scope.members != link.scope->members;
@@ -223,6 +237,7 @@ Reservation StreamTable::ExchangeReservation(StreamTableEntry& entry, Reservatio
   }
   cache_.CountReservation(stream, 1);
   listener_(stream, 1);
+  entry.next_scene_upgrade_time = ChooseSceneUpgradeTime(stream, ledger_.now());
   entry.next_resume_time = {};
   entry.path = stream.reservation.path;
   entry.has_path = stream.reservation.has_path();

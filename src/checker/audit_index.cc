@@ -67,6 +67,22 @@ AuditedState ExtractState(const pb::StreamRecord& record, Duration time,
   return state;
 }
 
+// A play that replaces a stream must directly follow that stream's end, in the same batch.
+void IndexReplacement(const pb::LogRecord& preceding, const pb::LogRecord& record, Duration time,
+                      AuditIndex& index, HistoryReport& report) {
+  const StreamId replaced_id = record.stream().replaced_stream_id();
+  if (replaced_id == 0) return;
+  if (preceding.stream().stream_id() == replaced_id && !preceding.is_snapshot() &&
+      preceding.stream().reservation().state() == pb::STREAM_ENDED &&
+      record.stream().reservation().state() == pb::STREAM_ADMITTED) {
+    index[replaced_id].back().is_replaced = true;
+    return;
+  }
+  report.violations.Add(ViolationKind::kUnrecordedChange, time,
+                        "the admission of stream {:016x} is not atomic with the end of {:016x}",
+                        record.stream().stream_id(), replaced_id);
+}
+
 void IndexShardLog(const std::vector<TimedBatch>& log, Duration duration,
                    const TitlesByVersion& titles, AuditIndex& index, HistoryReport& report) {
   std::map<uint32_t, std::string_view> node_names;
@@ -76,7 +92,9 @@ void IndexShardLog(const std::vector<TimedBatch>& log, Duration duration,
     CheckBatchOrder(*std::exchange(previous, entry.batch.get()), entry, report.violations);
     const Duration time = std::clamp(entry.time, Duration(), duration);
     report.max_log_gap = std::max(report.max_log_gap, time - std::exchange(previous_time, time));
+    const pb::LogRecord* preceding = &pb::LogRecord::default_instance();
     for (const pb::LogRecord& record : entry.batch->records()) {
+      IndexReplacement(*std::exchange(preceding, &record), record, entry.time, index, report);
       if (record.has_node()) node_names[record.node().index()] = record.node().hello().name();
       if (!record.has_stream() || record.is_snapshot()) continue;
       index[record.stream().stream_id()].push_back(

@@ -233,6 +233,8 @@ void SampledLedger::ApplyStreamRecord(const pb::StreamRecord& record) {
   if (previous) return;
   CheckAdmission(record, claims);
   if (record.cause() != pb::CAUSE_PLAY && record.cause() != pb::CAUSE_DEQUEUE) return;
+  // Like a seek, a replacement must fit when it is logged, and is not rolled back afterwards.
+  if (record.replaced_stream_id() != 0) return;
   for (const Claim& claim : claims) {
     if (claim.failed_node) continue;
     std::optional<Duration>& time = changes_[claim.resource].confirmation_time;
@@ -377,7 +379,12 @@ std::vector<SampledLedger::Claim> SampledLedger::AddReservation(const pb::Reserv
   Node& backup = nodes_[path.backup_relay()];
   std::vector<int64_t> backup_rates(rates.send.begin(), rates.send.end());
   if (reservation.has_floor_backup() && relay.permits_floor_backups) {
-    std::ranges::fill(backup_rates, reservation.send_floor_bps());
+    for (int64_t& rate : backup_rates) {
+      const auto varying_floor =
+          static_cast<int64_t>(double{reservation.floor_fraction()} * static_cast<double>(rate));
+      rate = std::max(reservation.send_floor_bps(),
+                      std::min(varying_floor, reservation.max_floor_bps()));
+    }
   }
   add_claim(backup.egress, path.relay(), backup_rates);
   add_buffer_claim(backup.buffer, path.relay(), reservation.backup_buffer_bytes());

@@ -25,6 +25,10 @@ class PlayChecker {
 
   void CheckEvent(const ViewerEvent& event) {
     using enum ViewerEventKind;
+    // The viewer of a replaced stream can lose its media before the new play is answered.
+    if ((event.kind == kLost || event.kind == kStalled) && IsReplaced(event.time)) {
+      return EndWaiting(event.time);
+    }
     switch (event.kind) {
       case kQueued:
         if (!queue_deadline_) queue_deadline_ = event.time + Duration(event.value);
@@ -92,6 +96,10 @@ class PlayChecker {
       if (!was_replaced && predicate(states_[index])) return true;
     }
     return false;
+  }
+
+  bool IsReplaced(Duration time) const {
+    return HasState(time, time, std::mem_fn(&AuditedState::is_replaced));
   }
 
   void CheckAdmissionIsLogged(Duration time) {

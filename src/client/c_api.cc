@@ -77,9 +77,18 @@ WavelengthResult wavelength_prefetch_relays(const WavelengthOptions* options) {
 
 WavelengthResult wavelength_player_open(const WavelengthOptions* options,
                                         WavelengthPlayer** player) {
+  return wavelength_player_open_next(options, nullptr, player);
+}
+
+WavelengthResult wavelength_player_open_next(const WavelengthOptions* options,
+                                             WavelengthPlayer* previous,
+                                             WavelengthPlayer** player) {
   *player = nullptr;
   return CallFromC([&]() -> Status {
     WL_ASSIGN_OR_RETURN(PlayerOptions converted, ConvertOptions(*options));
+    if (previous != nullptr) {
+      converted.stream.request.replaces_stream = UnwrapPlayer(previous)->GetStatus().stream_id;
+    }
     WL_ASSIGN_OR_RETURN(std::unique_ptr<Player> started, Player::Start(std::move(converted)));
     *player = reinterpret_cast<WavelengthPlayer*>(started.release());
     return {};

@@ -49,7 +49,10 @@ Player::Player(PlayerOptions options)
       context_(std::move(options.cluster)),
       client_(std::make_shared<StreamClient>(context_, options.stream,
                                              static_cast<StreamObserver&>(*this))) {
-  PostCommand(&ClientCore::Start);
+  PostCommand([](ClientCore& core, Instant now) {
+    core.DeferReleaseAtEnd();
+    core.Start(now);
+  });
   SpawnTask(context_.loop.executor(), RunPlayout());
 }
 
@@ -147,6 +150,7 @@ void Player::HandleEvent(const ClientEvent& event) {
   const std::lock_guard lock(mutex_);
   using enum ClientEventKind;
   if (event.stream != nullptr) status_.queue_wait = event.stream->wait;
+  status_.stream_id = client_->public_id();
   if (event.kind == kStalled) ++status_.stall_count;
   if (event.kind == kGap || event.kind == kDuplicate || event.kind == kCorrupt) {
     ++status_.frame_error_count;

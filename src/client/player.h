@@ -26,6 +26,7 @@ struct PlayerStatus {
   int stall_count = 0;
   int frame_error_count = 0;  // Gaps, duplicates and corrupt frames.
   bool is_playing = false;
+  std::string stream_id;  // For StreamCall::replaces_stream. Empty until the play is answered.
 };
 
 // Plays one stream on its own thread, and hands out each frame's bytes at its decode time. If the

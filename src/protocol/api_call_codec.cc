@@ -28,6 +28,7 @@ boost::json::object EncodePlayBody(const StreamCall& call) {
     body["format"] = "hls";
     body["window_s"] = ToSeconds(call.segment_window);
   }
+  if (!call.replaces_stream.empty()) body["replaces_stream"] = call.replaces_stream;
   return body;
 }
 
@@ -150,8 +151,8 @@ bool IsProbeRequest(const HttpRequest& request) {
 Result<StreamCall> DecodePlayCall(const HttpRequest& request) {
   JsonReader body(request.body);
   body.RejectOtherFields({"title", "region", "buffer_bytes", "position_s", "max_rate_bps",
-                          "max_wait_s", "viewer", "stock_player", "format", "window_s",
-                          "sequence"});
+                          "max_wait_s", "viewer", "stock_player", "format", "window_s", "sequence",
+                          "replaces_stream"});
   body.RequireFields({"title"});
   StreamCall call{.kind = StreamCallKind::kPlay};
   call.title = body.GetString("title").value_or("");
@@ -161,6 +162,7 @@ Result<StreamCall> DecodePlayCall(const HttpRequest& request) {
   call.max_rate = ConvertOptional<Rate>(body.GetInteger("max_rate_bps", 1, kMaxBitRate));
   call.max_wait = body.GetDuration("max_wait_s");
   call.viewer = body.GetString("viewer").value_or("");
+  call.replaces_stream = body.GetString("replaces_stream").value_or("");
   call.is_stock_player = body.GetBool("stock_player").value_or(false);
   WL_RETURN_IF_ERROR(DecodeFormat(body, call));
   if (!call.is_stock_player) body.RequireFields({"buffer_bytes"});

@@ -14,9 +14,13 @@ namespace {
 constexpr Bytes kMaxRequestsFileSize = 2_GiB;
 constexpr Bytes kMaxClientBuffer = 1024_GiB;
 
+// A play with ViewerRequest::replaces_stream.
+constexpr std::string_view kReplaceActionName = "replace";
+
+// By ViewerAction, and then kReplaceActionName.
 const std::vector<std::string_view>& GetActionNames() {
-  static const std::vector<std::string_view> names = {"play", "pause", "resume",
-                                                      "seek", "stop",  "vanish"};
+  static const std::vector<std::string_view> names = {"play", "pause",  "resume",          "seek",
+                                                      "stop", "vanish", kReplaceActionName};
   return names;
 }
 
@@ -69,7 +73,8 @@ Result<ViewerRequest> ParseRequest(const TableRow& row, const Scenario& scenario
   if (request.viewer < 0) return row.MakeCellError("viewer", "is negative");
   const Result<size_t> action = FindNameIndex(row.GetText("action"), GetActionNames());
   if (!action) return row.MakeCellError("action", "is unknown; " + action.error().message);
-  request.action = static_cast<ViewerAction>(*action);
+  request.replaces_stream = GetActionNames()[*action] == kReplaceActionName;
+  if (!request.replaces_stream) request.action = static_cast<ViewerAction>(*action);
 
   const bool is_play = request.action == ViewerAction::kPlay;
   if (is_play) WL_RETURN_IF_ERROR(ParsePlayCells(row, scenario, request));
@@ -122,8 +127,10 @@ std::string FormatRequestsFile(RequestSource& source, double byte_scale) {
                           std::llround(request->buffer_size.count() / byte_scale))
             : ",,";
     text += fmt::format("{:.6f},{},{},{},{}\n", ToSeconds(request->time), request->viewer,
-                        GetActionNames().at(static_cast<size_t>(request->action)), play_cells,
-                        request->position);
+                        request->replaces_stream
+                            ? kReplaceActionName
+                            : GetActionNames().at(static_cast<size_t>(request->action)),
+                        play_cells, request->position);
   }
   return text;
 }

@@ -9,6 +9,10 @@ namespace wavelength {
 
 Duration ComputeRequestPosition(const ViewerRequest& request, Duration title_duration);
 
+// The history has one stream at a time for each viewer, so the `index`th play that replaces another
+// is recorded under this number.
+constexpr int64_t MakeSuccessorNumber(int64_t index) { return (int64_t{1} << 48) + index; }
+
 StreamCall MakePlayCall(const ViewerRequest& request, Duration title_duration);
 
 // Executes kPause, kResume, kSeek or kStop.

@@ -42,6 +42,7 @@ class PlanGenerator {
     plan_.model.controller_only_viewer_fraction = ChooseOption({0.0, 0.0, 0.3, 1.0});
     plan_.model.cold_cache_viewer_fraction = ChooseOption({0.0, 0.2});
     if (profile == kStarvation) DrawStarvations();
+    plan_.model.replacing_seek_fraction = ChooseOption({0.0, 0.0, 0.3});
     return std::move(plan_);
   }
 

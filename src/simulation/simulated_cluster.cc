@@ -21,6 +21,33 @@ SimulatedHost& AddProcessHost(SimulatedWorld& world, const std::string& name,
   });
 }
 
+// The new stream's host has a negative key in viewer_hosts until it takes over the viewer's.
+void StartReplacement(SimulatedWorld& world, const ViewerRequest& play) {
+  const int64_t key = std::min<int64_t>(world.viewer_hosts.begin()->first, 0) - 1;
+  const std::string name = fmt::format("viewer-{}-next{}", play.viewer, key);
+  SimulatedHost& host = AddProcessHost<SetTopProcess>(world, name, kViewersPeer, play);
+  world.viewer_hosts[key] = &host;
+  world.StartHost(host);
+}
+
+// The play that stands for `seek`, if the model draws one.
+std::optional<ViewerRequest> DrawReplacement(SimulatedWorld& world, const SimulatedHost& host,
+                                             const ViewerRequest& seek) {
+  const double fraction = world.model.replacing_seek_fraction;
+  const auto* viewer = world.FindProcess<ViewerProcess>(host.name());
+  if (fraction == 0 || viewer == nullptr || viewer->play_request().is_slow ||
+      viewer->GetProgress() == ViewerProcess::Progress::kFinished ||
+      !world.random.DrawBernoulli(fraction)) {
+    return std::nullopt;
+  }
+  ViewerRequest play = viewer->play_request();
+  play.time = seek.time;
+  play.position = seek.position;
+  play.title_index = world.random.DrawIndex(play.title_index + 1);
+  play.replaces_stream = true;
+  return play;
+}
+
 }  // namespace
 
 void StartSimulatedCluster(SimulatedWorld& world) {
@@ -53,8 +80,13 @@ void ResetLinkRates(SimulatedWorld& world) {
   }
 }
 
-void ExecuteViewerRequest(SimulatedWorld& world, const ViewerRequest& request) {
+void ExecuteViewerRequest(SimulatedWorld& world, ViewerRequest request) {
   SimulatedHost*& host = world.viewer_hosts[request.viewer];
+  if (host != nullptr && request.action == ViewerAction::kSeek) {
+    request = DrawReplacement(world, *host, request).value_or(request);
+  }
+  request.replaces_stream &= host != nullptr;
+  if (request.replaces_stream) return StartReplacement(world, request);
   if (request.action == ViewerAction::kPlay) {
     // A viewer that plays again does so on a new host.
     const std::string name = host ? host->name() + "+" : fmt::format("viewer-{}", request.viewer);

@@ -14,7 +14,7 @@ void StartSimulatedCluster(SimulatedWorld& world);
 // Sets every link to its configured rate.
 void ResetLinkRates(SimulatedWorld& world);
 
-void ExecuteViewerRequest(SimulatedWorld& world, const ViewerRequest& request);
+void ExecuteViewerRequest(SimulatedWorld& world, ViewerRequest request);
 
 // Gives `command` to the leader of each shard that has one.
 void ExecuteOperatorCommand(SimulatedWorld& world, const pb::OperatorRecord& command);

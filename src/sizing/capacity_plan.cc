@@ -18,6 +18,8 @@ constexpr int kWindowSampleCount = 200;
 constexpr int kTimelineSampleCount = 120;
 constexpr int kTitleRateRangeCount = 4;
 constexpr Duration kSeekPollInterval = 500ms;
+// A viewer's stream and the one that replaces it differ in this bit of their IDs.
+constexpr StreamId kSuccessorBit = StreamId{1} << (kStreamIdShardShift - 1);
 
 // The mean rate between the two keyframes around `clock`.
 Rate ComputeDecodeRate(const Rendition& rendition, Duration clock) {
@@ -46,6 +48,7 @@ class CapacityRun {
       }
       now_ = tick;
       EndFinishedStreams();
+      SwitchDueScenes();
       RunBackgroundChanges();
       MeasureLoad();
       if (report_progress)
@@ -62,6 +65,8 @@ class CapacityRun {
     std::optional<NodeIndex> called_relay;
     pb::StreamState state = pb::STREAM_ENDED;
     int rendition = 0;
+    int played_rendition = 0;                    // Lower than `rendition` during a scene downgrade.
+    LedgerTime switch_time = LedgerTime::max();  // When a scene downgrade next begins or ends.
     LedgerTime clock_origin{};
     LedgerTime timer = LedgerTime::max();  // The end of playback, or the pause timeout.
     std::optional<LedgerTime> seek_time;   // While a seek waits for a cache fill.
@@ -69,7 +74,8 @@ class CapacityRun {
   };
 
   void ExecuteRequest(const ViewerRequest& request) {
-    const StreamId id = request.viewer + 1;
+    StreamId id = request.viewer + 1;
+    if (viewers_.contains(id ^ kSuccessorBit)) id ^= kSuccessorBit;
     if (request.action == ViewerAction::kPlay) return RequestPlay(id, request);
     const auto entry = viewers_.find(id);
     if (entry == viewers_.end() || entry->second.has_vanished) return;
@@ -101,7 +107,13 @@ class CapacityRun {
   }
 
   void RequestPlay(StreamId id, const ViewerRequest& request) {
-    if (viewers_.contains(id)) ApplyOutcome(planner_.EndStream(id, pb::CAUSE_STOP, now_));
+    const StreamId former_id = id;
+    const bool is_replacement = request.replaces_stream && viewers_.contains(former_id);
+    if (is_replacement) {
+      id ^= kSuccessorBit;
+    } else if (viewers_.contains(id)) {
+      ApplyOutcome(planner_.EndStream(id, pb::CAUSE_STOP, now_));
+    }
     const auto placed = titles_.FindById(FormatGeneratedTitleId(request.title_index));
     if (!placed) return;
     const std::string& region = cluster_.regions[request.region_index].name;
@@ -114,14 +126,18 @@ class CapacityRun {
     message.set_client_buffer_bytes(request.buffer_size.count());
     message.set_awaits_burst(true);
     message.set_position_us(ConvertPosition(*viewer.title, request).count());
-    if (!report_.first_bottleneck) FindBottleneck(id, placed, message);
+    if (!report_.first_bottleneck && !is_replacement) FindBottleneck(id, placed, message);
     const PlanOutcome outcome =
-        planner_.AdmitStream(id, placed, message, cluster_.admission.default_queue_wait, now_,
+        is_replacement ? planner_.ReplaceStream(former_id, id, placed, message, now_,
+                                                /*can_await_probe=*/false, viewer.called_relay)
+                       : planner_.AdmitStream(
+                             id, placed, message, cluster_.admission.default_queue_wait, now_,
                              /*viewer_key=*/0, /*queues_for_probe=*/false, viewer.called_relay);
     if (const auto* refusal = std::get_if<Refusal>(&outcome)) {
       if (refusal->resource) network_.CountRefusal(*refusal->resource);
       return CountDecision(viewer, &DecisionCounts::refused_count);
     }
+    if (is_replacement) ApplyOutcome(StreamChange{former_id, pb::CAUSE_STOP});
     viewers_[id] = viewer;
     ApplyOutcome(outcome);
   }
@@ -150,12 +166,14 @@ class CapacityRun {
     CountChange(viewer, change->cause, summary);
     CountViewer(viewer, -1);
     viewer.state = summary.state;
-    viewer.rendition = summary.rendition;
+    viewer.rendition = viewer.played_rendition = summary.rendition;
+    viewer.switch_time = LedgerTime::max();
     CountViewer(viewer, 1);
     if (summary.state != pb::STREAM_PAUSED) viewer.seek_time.reset();
     if (summary.state == pb::STREAM_ADMITTED) {
       viewer.clock_origin = now_ - *planner_.EstimateProgress(id, now_).clock;
       SetTimer(id, viewer, viewer.clock_origin + viewer.title->duration());
+      if (summary.has_scene_downgrades) FollowSplices(id, viewer);
     } else if (change->cause == pb::CAUSE_SEEK) {
       viewer.seek_time = now_;
       SetTimer(id, viewer, now_ + kSeekPollInterval);
@@ -188,6 +206,33 @@ class CapacityRun {
     }
   }
 
+  // Sets the rendition that the viewer plays now, and the time of its next switch.
+  void FollowSplices(StreamId id, Viewer& viewer) {
+    CountViewer(viewer, -1);
+    const std::vector<pb::Splice> splices = planner_.EstimateProgress(id, now_).splices;
+    const auto get_time = [&](const pb::Splice& splice) {
+      return viewer.clock_origin + Duration(splice.time_us());
+    };
+    const auto next =
+        std::ranges::upper_bound(splices.begin() + 1, splices.end(), now_, {}, get_time);
+    viewer.played_rendition = static_cast<int>(std::prev(next)->rendition());
+    viewer.switch_time = next == splices.end() ? LedgerTime::max() : get_time(*next);
+    if (next != splices.end()) switch_timers_.emplace(viewer.switch_time, id);
+    CountViewer(viewer, 1);
+  }
+
+  void SwitchDueScenes() {
+    while (!switch_timers_.empty() && switch_timers_.top().first <= now_) {
+      const auto [time, id] = switch_timers_.top();
+      switch_timers_.pop();
+      const auto entry = viewers_.find(id);
+      if (entry == viewers_.end() || entry->second.switch_time != time) continue;
+      const int former_rendition = entry->second.played_rendition;
+      FollowSplices(id, entry->second);
+      report_.scene_downgrade_count += entry->second.played_rendition > former_rendition;
+    }
+  }
+
   void PollSeek(StreamId id, Viewer& viewer) {
     const PlanOutcome outcome =
         planner_.ContinueStream(planner_.EstimateProgress(id, now_), std::nullopt, now_);
@@ -208,7 +253,7 @@ class CapacityRun {
   void CountViewer(const Viewer& viewer, int sign) {
     if (viewer.state != pb::STREAM_ADMITTED) return;
     playing_count_ += sign;
-    if (viewer.rendition == 0) top_rendition_count_ += sign;
+    if (viewer.played_rendition == 0) top_rendition_count_ += sign;
   }
 
   void CountChange(const Viewer& viewer, pb::ChangeCause cause, const StreamSummary& summary) {
@@ -248,7 +293,7 @@ class CapacityRun {
     Rate sum;
     for (const auto& [id, viewer] : viewers_) {
       if (viewer.state != pb::STREAM_ADMITTED || viewer.has_vanished) continue;
-      sum += ComputeDecodeRate(viewer.title->renditions()[viewer.rendition],
+      sum += ComputeDecodeRate(viewer.title->renditions()[viewer.played_rendition],
                                now_ - viewer.clock_origin);
     }
     return sum;
@@ -284,6 +329,7 @@ class CapacityRun {
   LedgerTime now_{};
   boost::unordered_flat_map<StreamId, Viewer> viewers_;
   std::priority_queue<Timer, std::vector<Timer>, std::greater<>> timers_;
+  decltype(timers_) switch_timers_;
   int64_t playing_count_ = 0;
   int64_t top_rendition_count_ = 0;
   std::optional<LedgerTime> next_usage_time_;

@@ -90,14 +90,15 @@ std::string FormatCapacityText(const CapacityReport& report) {
       "Viewers carried throughout the window: {}, of them {} at the top rendition\n"
       "First bottleneck: {}\n"
       "Admitted plays redirected to another relay: {}\n"
+      "Scenes played in a planned lower rendition: {}\n"
       "Downgrades: {}; upgrades: {}; refused seeks: {}; queue timeouts: {}; longest startup: "
       "{:.1f} s\n\n{}\n{}\n{}",
       report.min_playing_count, report.min_top_rendition_count,
       bottleneck ? bottleneck->resource + " at " + FormatTime(bottleneck->time) : "none",
       FormatShare(report.decisions.redirected_count, report.decisions.admitted_count),
-      report.downgrade_count, report.upgrade_count, report.refused_seek_count,
-      report.queue_timeout_count, ToSeconds(report.max_startup_delay), FormatResourceTable(report),
-      FormatDecisionTable(report), FormatTimeline(report.samples));
+      report.scene_downgrade_count, report.downgrade_count, report.upgrade_count,
+      report.refused_seek_count, report.queue_timeout_count, ToSeconds(report.max_startup_delay),
+      FormatResourceTable(report), FormatDecisionTable(report), FormatTimeline(report.samples));
 }
 
 json::value FormatCapacityJson(const CapacityReport& report) {
@@ -106,6 +107,7 @@ json::value FormatCapacityJson(const CapacityReport& report) {
   object["min_top_rendition_count"] = report.min_top_rendition_count;
   object["downgrade_count"] = report.downgrade_count;
   object["upgrade_count"] = report.upgrade_count;
+  object["scene_downgrade_count"] = report.scene_downgrade_count;
   object["refused_seek_count"] = report.refused_seek_count;
   object["queue_timeout_count"] = report.queue_timeout_count;
   object["max_startup_ms"] = report.max_startup_delay / 1ms;

@@ -51,6 +51,7 @@ struct CapacityReport {
 
   int64_t downgrade_count = 0;  // By a seek or a resume on a full link.
   int64_t upgrade_count = 0;
+  int64_t scene_downgrade_count = 0;  // Those that were played, and not only planned.
   int64_t refused_seek_count =
       0;  // Ahead of a cache fill, or after a long pause. Includes resumes.
   int64_t queue_timeout_count = 0;

@@ -35,8 +35,12 @@ class ReferenceLedger {
                                 ? send
                                 : FindRate(fetch_steps, reservation.fetch_floor_bps(), time);
       const NodeIndex relay = moves_relay ? path.backup_relay() : path.relay();
+      const auto varying_floor =
+          static_cast<int64_t>(double{reservation.floor_fraction()} * static_cast<double>(send));
+      const int64_t floor = std::max(reservation.send_floor_bps(),
+                                     std::min(varying_floor, reservation.max_floor_bps()));
       const int64_t max_relay_rate =
-          moves_relay && reservation.has_floor_backup() ? reservation.send_floor_bps() : INT64_MAX;
+          moves_relay && reservation.has_floor_backup() ? floor : INT64_MAX;
       loads[{relay, ResourceKind::kEgress}] += std::min(send, max_relay_rate);
       loads[{relay, ResourceKind::kIngress}] += std::min(fetch, max_relay_rate);
       loads[{relay, ResourceKind::kBuffer}] +=

@@ -371,8 +371,16 @@ TEST_P(RenegotiationTest, ResumesStreamsOnceARecoveredLinkHasNoQueue) {
   }
 }
 
-TEST_P(RenegotiationTest, SmoothsSmallClientsWithRelayBuffersBeforeItDowngradesThem) {
-  TestNetwork network({.admission = MakeConfig(), .origin_count = 1, .origin_egress = kLinkRate});
+TEST(PeakRenegotiationTest, SmoothsSmallClientsWithRelayBuffersBeforeItDowngradesThem) {
+  const TitleList titles = GenerateTitles({.title_count = 12,
+                                           .min_duration = 300s,
+                                           .max_duration = 600s,
+                                           .ladder = {1, 0.45, 0.25}})
+                               .value();
+  TestNetwork network({.admission = {.policy = AdmissionPolicy::kPeak, .max_cache_fraction = 0},
+                       .origin_count = 1,
+                       .origin_egress = kLinkRate},
+                      titles);
   const auto set_buffer_sizes = [&](Bytes size) {
     for (NodeIndex relay = network.GetRelay(0); relay < network.nodes.size(); ++relay) {
       network.nodes[relay].buffer_size = size;

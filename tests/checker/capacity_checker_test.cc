@@ -126,6 +126,21 @@ TEST_F(CapacityCheckerTest, CountsOnlyTheFloorOfAFloorBackup) {
   EXPECT_THAT(CountViolations(), IsOnly("overbooking"));
 }
 
+TEST_F(CapacityCheckerTest, CountsAVaryingFloorOnItsBackup) {
+  history.cluster.admission.min_relays_for_floor_backups = 2;
+  pb::Reservation& reservation = LogBurst(2, 10s);
+  reservation.mutable_path()->set_backup_relay(kRelay0);
+  reservation.mutable_path()->set_origin(kOrigin1);
+  reservation.set_has_floor_backup(true);
+  reservation.set_floor_fraction(1);
+  reservation.set_max_floor_bps(4'000'000);
+  EXPECT_THAT(CountViolations(), IsEmpty());
+  reservation.set_max_floor_bps(9'000'000);
+  EXPECT_THAT(CountViolations(), IsOnly("overbooking"));
+  reservation.set_floor_fraction(0.25);
+  EXPECT_THAT(CountViolations(), IsEmpty());
+}
+
 TEST_F(CapacityCheckerTest, CatchesStartBurstsPastTheBacklogOfALink) {
   LogShortStart(2, 4950ms);
   LogShortStart(3, 5s);

@@ -38,6 +38,25 @@ TEST_F(ViewerCheckerTest, AcceptsACorrectFailover) {
   EXPECT_EQ(report.min_top_rendition_count, 1);
 }
 
+TEST_F(ViewerCheckerTest, ViewerMayLoseAStreamOnlyIfOneBatchReplacesIt) {
+  pb::StreamRecord& end = LogStream(20s, 1, 4_Mbps);
+  end.mutable_reservation()->set_state(pb::STREAM_ENDED);
+  end.mutable_reservation()->clear_path();
+  AddEvent(20010ms, kLost);
+  EXPECT_THAT(CountViolations(), IsOnly("lost_admission"));
+
+  pb::StreamRecord& play = LogStream(20s, 2, 4_Mbps);
+  play.set_replaced_stream_id(1);
+  EXPECT_EQ(CountViolations()["unrecorded_change"], 1);
+
+  std::vector<TimedBatch>& log = history.shard_logs.back();
+  const auto batch = std::make_shared<pb::LogBatch>(*log.end()[-2].batch);
+  *batch->add_records()->mutable_stream() = play;
+  log.pop_back();
+  log.back().batch = batch;
+  EXPECT_THAT(CountViolations(), IsEmpty());
+}
+
 TEST_F(ViewerCheckerTest, TimesTheReclaimOfAQueuedViewerFromTheAdmissionThatWasNotRolledBack) {
   viewer = 2;
   LogStateOfSecondStream(20s, pb::CAUSE_PLAY, pb::STREAM_QUEUED);

@@ -44,6 +44,9 @@ class CApiTest : public testing::Test {
     HttpRouter router;
     router.AddRoute("POST", "/v1/streams", MakeSyncHandler([this](ServerRequest& request) {
                       ++controller_play_count;
+                      if (DecodePlayCall(request).value().replaces_stream == "0123456789abcdef") {
+                        is_replaced = !is_released;
+                      }
                       return HandlePlay(request);
                     }));
     router.AddRoute(
@@ -162,6 +165,7 @@ class CApiTest : public testing::Test {
   std::string first_location;
   std::atomic<bool> uses_first_location = false;
   std::atomic<bool> is_released = false;
+  std::atomic<bool> is_replaced = false;  // A play has named the stream before its release.
   std::unique_ptr<TcpServer> silent_server = TcpServer::Start({}, HoldConnection).value();
   std::atomic<int> controller_play_count = 0;
   std::vector<std::string> relay_play_keys;
@@ -178,6 +182,22 @@ TEST_F(CApiTest, OutputIsExactAcrossBrokenConnectionsAndNeverExceedsTheBuffer) {
   EXPECT_TRUE(output == media) << output.size();
   wavelength_player_close(std::exchange(player, nullptr));
   EXPECT_TRUE(is_released);
+}
+
+TEST_F(CApiTest, NextPlayerReplacesAStreamThatHasJustEnded) {
+  ASSERT_EQ(OpenPlayer("film"), WAVELENGTH_OK);
+  ReadWholeStream();
+  const std::string url = "http://" + server->address();
+  const char* pointer = url.c_str();
+  const WavelengthOptions options{.controller_urls = &pointer,
+                                  .controller_url_count = 1,
+                                  .title = "film",
+                                  .buffer_bytes = kBufferSize};
+  WavelengthPlayer* const previous = player;
+  ASSERT_EQ(wavelength_player_open_next(&options, previous, &player), WAVELENGTH_OK);
+  EXPECT_TRUE(ReadWholeStream() == media);
+  wavelength_player_close(previous);
+  EXPECT_TRUE(is_replaced);
 }
 
 TEST_F(CApiTest, PlaysThroughAPrefetchedRelayWithTheMediaInItsReply) {

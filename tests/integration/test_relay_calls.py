@@ -73,6 +73,24 @@ def test_relay_answers_viewer_requests_as_a_controller_does(start_relays):
     assert redirect.status == 302 and "wavelength_stream" in redirect.headers["Set-Cookie"]
 
 
+def test_play_replaces_only_a_stream_whose_signed_id_it_names(start_relays):
+    cluster = start_relays()
+    url = wait_for_relays(cluster)["relay-0"] + "/v1/streams"
+    former_id = send_request("POST", url, PLAY).json()["id"]
+    forged_id = former_id[:-1] + ("0" if former_id[-1] != "0" else "1")
+    for fields, expected in [({"replaces_stream": forged_id}, "unknown_stream"),
+                             ({"replaces_stream": former_id[:16]}, "unknown_stream"),
+                             ({"replaces_stream": former_id, "title": "absent"}, "unknown_title")]:
+        assert get_reason(send_request("POST", url, PLAY | fields)) == (404, expected)
+        assert send_request("GET", f"{url}/{former_id}").json()["state"] == "admitted"
+
+    play = send_request("POST", url, PLAY | {"title": "title-1", "replaces_stream": former_id})
+    assert play.status == 201
+    assert get_reason(send_request("GET", f"{url}/{former_id}")) == (404, "unknown_stream")
+    changes = send_request("GET", f"{url}/{play.json()['id']}").json()["changes"]
+    assert changes[0]["replaces_stream"] == former_id[:16]
+
+
 def test_relay_redirects_a_request_with_a_large_reply_to_a_controller(start_relays, tmp_path):
     cluster = start_relays()
     subtitles = tmp_path / "film.en.vtt"

@@ -73,7 +73,14 @@ bool SuppliesSplice(const PlannedStream& fill, const PlannedStream& stream,
   const bool is_slower = send->stored->curve_rate() <= fill.reservation.fill_rate &&
                          (!fill.window_schedule || safe_time == ComputeSteadyTime(fill));
   const Duration last_clock = is_slower ? clock : safe_time - reservation.clock_origin;
-  const Polyline points = ClipPolyline(send->ListPoints(std::max(clock, last_clock)), clock);
+  // Scene downgrades have a long prefix, most of which is past the safe time.
+  const Duration end_clock = std::max(clock, safe_time - reservation.clock_origin);
+  if (send->EvaluateOffset(end_clock) < splice.stream_offset) return true;
+  Polyline points = ClipPolyline(send->ListPoints(std::max(clock, last_clock)), clock);
+  const auto last = std::ranges::find_if(points, [&](SchedulePoint point) {
+    return point.time >= end_clock || point.offset > end_offset;
+  });
+  if (last != points.end()) points.erase(last + 1, points.end());
   return std::ranges::all_of(points, [&](SchedulePoint point) {
     const Bytes offset = std::clamp(point.offset, splice.stream_offset, end_offset);
     const Duration due = offset == point.offset ? point.time : FindLastTimeAtOffset(points, offset);

@@ -190,12 +190,19 @@ void Ledger::AddClaims(const ClaimList& claims, const PlannedStream& stream, con
   } else {
     updater_.QueueUpdate(claims, stream, sign);
   }
+  const LoadUnits unreserved_floor =
+      scale_.ConvertLoad(stream.GetUnreservedFloor(stream.reservation).count());
   for (const Claim& claim : claims) {
     if (claim.is_backup()) continue;
     claim.resource->stream_count += sign;
+    ResourceBudget& budget = claim.resource->budget;
+    const LoadUnits unreserved = claim.resource->is_link() ? sign * unreserved_floor : 0;
+    budget.unreserved_floor += unreserved;
     if (stream.reservation.state == pb::STREAM_PAUSED) {
-      claim.resource->budget.paused_floor +=
-          sign * scale_.ConvertLoad(stream.reservation.send_floor.count());
+      // A resume needs the unreserved part twice: once for its floor, and once to be prompt.
+      budget.paused_floor +=
+          sign * scale_.ConvertLoad(stream.reservation.send_floor.count()) + 2 * unreserved;
+      budget.unreserved_paused_floor += unreserved;
     }
     if (stream.reservation.is_cache_fill()) {
       claim.resource->cache_fill_count += sign;

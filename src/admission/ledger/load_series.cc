@@ -25,6 +25,16 @@ WL_VECTORIZED void AddSeries(std::span<const LoadUnits> values, int sign,
   for (size_t i = 0; i < values.size(); ++i) sums[i] += sign * values[i];
 }
 
+WL_VECTORIZED void AddFloorSeries(const SlotLoad& load, int sign, std::span<LoadUnits> sums) {
+  // The compiler can prove that `sums` does not overlap a local copy of the factors.
+  const SlotLoad factors{.peaks = {.floor = load.floor()},
+                         .floor_fraction = load.floor_fraction,
+                         .max_floor_excess = load.max_floor_excess};
+  const std::span values(load.excess);
+  for (size_t i = 0; i < values.size(); ++i)
+    sums[i] += sign * factors.ComputeFloorExcess(values[i]);
+}
+
 WL_VECTORIZED void RaiseSeries(LoadUnits floor, std::span<const LoadUnits> excess,
                                std::span<LoadUnits> maxima) {
   const size_t common_size = std::min(excess.size(), maxima.size());

@@ -26,11 +26,14 @@ void ResourceLedger::AdvanceSlot(LedgerTime now) {
     first_block_ += block_count;
     DropFront(reserved_.peaks.excess, block_count);
     DropFront(reserved_.excess, block_count * kSlotsPerBlock);
+    DropFront(varying_floors_.peaks.excess, block_count);
+    DropFront(varying_floors_.excess, block_count * kSlotsPerBlock);
     backups_.AdvanceTo(first_block_);
   }
   present_slot_ = now % kBlockDuration / kSlotDuration;
   slot_end_ = now - now % kSlotDuration + kSlotDuration;
   reserved_.ClearPastSlots(now);
+  varying_floors_.ClearPastSlots(now);
   cached_imminent_demand_.reset();
   peak_load_ = reserved_.peaks.FindPeak();
 }
@@ -38,12 +41,17 @@ void ResourceLedger::AdvanceSlot(LedgerTime now) {
 void ResourceLedger::AddLoad(const SlotLoad& load, int sign) {
   cached_imminent_demand_.reset();
   reserved_.peaks.floor += sign * load.floor();
-  ExtendSeries(reserved_.excess, load.excess.size());
-  ExtendSeries(reserved_.peaks.excess, load.peaks.excess.size());
-  AddSeries(load.excess, sign, reserved_.excess);
-  const std::span changed_peaks(reserved_.peaks.excess.data(), load.peaks.excess.size());
-  ComputeBlockMaxima(reserved_.excess, changed_peaks);
+  const auto update_sum = [&](SlotLoad& sum, auto add_series) {
+    ExtendSeries(sum.excess, load.excess.size());
+    ExtendSeries(sum.peaks.excess, load.peaks.excess.size());
+    add_series(sum.excess);
+    ComputeBlockMaxima(sum.excess, std::span(sum.peaks.excess).first(load.peaks.excess.size()));
+  };
+  update_sum(reserved_, [&](auto& slots) { AddSeries(load.excess, sign, slots); });
   peak_load_ = reserved_.peaks.FindPeak();
+  if (load.max_floor_excess > 0) {
+    update_sum(varying_floors_, [&](auto& slots) { AddFloorSeries(load, sign, slots); });
+  }
 }
 
 void ResourceLedger::CopyReservedLoad(const ResourceLedger& other) {
@@ -113,6 +121,33 @@ bool ResourceLedger::FitsBackup(const ClaimedLoad& load, const ClaimedLoad& repl
   });
 }
 
+bool ResourceLedger::FitsFloor(const SlotLoad& load, const SlotLoad& replaced,
+                               LoadUnits capacity) const {
+  const auto compute_floor = [](const SlotLoad& stream, LoadUnits stream_load) {
+    return stream.floor() + stream.ComputeFloorExcess(stream_load - stream.floor());
+  };
+  capacity -= reserved_.floor();
+  const size_t last_block = std::max(varying_floors_.peaks.excess.size(), load.peaks.excess.size());
+  for (size_t block = 0; block <= last_block; ++block) {
+    const LoadUnits max_added = compute_floor(load, load.peaks.GetBlock(block)) - replaced.floor();
+    if (max_added <= 0 || varying_floors_.peaks.GetBlock(block) + max_added <= capacity) continue;
+    for (const size_t slot : ListSlots(block)) {
+      const LoadUnits added =
+          compute_floor(load, load.GetSlot(slot)) - compute_floor(replaced, replaced.GetSlot(slot));
+      if (added > 0 && varying_floors_.GetSlot(slot) + added > capacity) return false;
+    }
+  }
+  return true;
+}
+
+Duration ResourceLedger::FindFloorDelay(LoadUnits capacity) const {
+  const LoadUnits max_excess = std::max(capacity - reserved_.floor(), 0);
+  const std::vector<LoadUnits>& peaks = varying_floors_.peaks.excess;
+  const auto last = std::ranges::find_if(peaks | std::views::reverse,
+                                         [&](LoadUnits peak) { return peak > max_excess; });
+  return (last.base() - peaks.begin()) * kBlockDuration;
+}
+
 double ResourceLedger::SumSquaredExcess(const SlotLoad& load, const SlotLoad& replaced,
                                         LoadUnits capacity) const {
   double sum = 0;
@@ -175,7 +210,7 @@ LoadUnits ResourceLedger::FindImminentDemand(LoadUnits exact_above) {
 
 LoadBounds ResourceLedger::ComputeBounds() {
   return {reserved_.floor(), peak_load_, peak_load_ + backups_.peak_spare_bound(),
-          BoundImminentDemand()};
+          BoundImminentDemand(), varying_floors_.peaks.FindPeak()};
 }
 
 LoadUnits ResourceLedger::FindPeakDemand() {

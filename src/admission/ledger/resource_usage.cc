@@ -106,7 +106,7 @@ ResourceUsage ComputeUsage(Ledger& ledger, ResourceId id) {
     ResourceLedger& load = summed->GetLoad();
     usage.reserved += scale.ConvertToAmount(load.GetPresentLoad());
     usage.peak_demand += scale.ConvertToAmount(load.peak_load());
-    usage.floor_sum += scale.ConvertToAmount(load.reserved().floor());
+    usage.floor_sum += scale.ConvertToAmount(summed->GetBounds().floor);
     usage.stream_count += summed->stream_count - summed->cache_fill_count;
     usage.cache_fill_count += summed->cache_fill_count;
     usage.unprotected_count += summed->unprotected_count;

@@ -18,6 +18,9 @@ constexpr int kLagSlotCount = kMaxFailoverLag / kSlotDuration;
   load.peaks.floor = scale.ConvertLoad(floor.count());
   load.peaks.excess.clear();
   load.excess.clear();
+  load.floor_fraction = reservation.varying_floor.fraction;
+  load.max_floor_excess =
+      std::max(scale.ConvertLoad(reservation.varying_floor.max_rate.count()) - load.floor(), 0);
   if (!schedule) return 0;
 
   const Duration base_clock = now - now % kBlockDuration - reservation.clock_origin;
@@ -89,6 +92,13 @@ void StreamLoad::ComputeSend(const Reservation& reservation, LoadScale scale, Le
       RasterizeHop(reservation, reservation.send, reservation.send_floor, scale, now, send);
   ComputeBackupLoad(send, preceding_peak, backup_send);
   backup_floor.floor = send.floor();
+  backup_floor.excess.resize(reservation.has_varying_floor() ? backup_send.excess.size() : 0);
+  for (size_t block = 0; block < backup_floor.excess.size(); ++block) {
+    const LoadUnits excess = backup_send.excess[block];
+    // ComputeFloorExcess rounds down, and a load must round up.
+    backup_floor.excess[block] =
+        excess == 0 ? 0 : std::min(send.ComputeFloorExcess(excess) + 1, send.max_floor_excess);
+  }
   send.ClearPastSlots(now);
 }
 
@@ -125,7 +135,8 @@ PeakBounds::PeakBounds(const Reservation& reservation, LoadScale scale) {
   const LoadUnits fetch = bound_hop(reservation.fetch, reservation.fetch_floor);
   const LoadUnits buffer = scale.ConvertLoad(reservation.relay_buffer_size.count());
   const LoadUnits backup_buffer = scale.ConvertLoad(reservation.backup_buffer_size.count());
-  const LoadUnits floor = scale.ConvertLoad(reservation.send_floor.count());
+  const LoadUnits floor = scale.ConvertLoad(
+      std::max(reservation.send_floor, reservation.varying_floor.max_rate).count());
   peaks_ = {send, fetch, buffer, send, floor, fetch, backup_buffer, reservation.fetch ? send : 0};
 }
 

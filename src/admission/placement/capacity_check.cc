@@ -43,6 +43,11 @@ CapacityCheck::CapacityCheck(Ledger& ledger, StreamTable& streams, const Planned
       bounds_(draft, ledger.scale()),
       load_(draft_load) {}
 
+void CapacityCheck::UpdateSend() {
+  has_send_load_ = false;
+  UpdateFetch();
+}
+
 void CapacityCheck::UpdateFetch() {
   bounds_ = PeakBounds(draft_, ledger_.scale());
   has_fetch_load_ = false;
@@ -86,10 +91,13 @@ bool CapacityCheck::ExceedsEmptyResource(const Claim& claim) {
   }
   const StreamLoad& load = GetLoad(claim.load);
   if (claim.is_backup()) return load.GetBackup(claim.load).FindPeak() > limit;
-  const BlockLoad& peaks = load.GetPrimary(claim.load).peaks;
-  return peaks.FindPeak() > limit ||
-         (rules_.priority < Priority::kUrgent &&
-          ExceedsFloorLimit(resource, peaks.floor - others.floor_limit));
+  const SlotLoad& primary = load.GetPrimary(claim.load);
+  const LoadUnits peak = primary.peaks.FindPeak();
+  const LoadUnits floor =
+      std::max(primary.floor() + primary.ComputeFloorExcess(peak - primary.floor()),
+               ComputeAddedFloor(resource, primary, kNoLoad));
+  return peak > limit || (rules_.priority < Priority::kUrgent &&
+                          ExceedsFloorLimit(resource, floor - others.floor_limit));
 }
 
 WaiterClaim CapacityCheck::SumClaimsAhead(const LedgerResource& resource) const {
@@ -118,6 +126,30 @@ bool CapacityCheck::FitsUpperBounds(LedgerResource& resource, LoadUnits added_pe
 
 bool CapacityCheck::ExceedsFloorLimit(const LedgerResource& resource, int64_t floor_sum) const {
   return floor_sum + ComputeSeekHeadroom(resource, rules_) / 2 > resource.budget.floor_limit;
+}
+
+LoadUnits CapacityCheck::ComputeAddedFloor(const LedgerResource& resource, const SlotLoad& load,
+                                           const SlotLoad& former) const {
+  const auto compute_mean = [&](const SlotLoad& claimed, const Reservation& reservation) {
+    if (claimed.floor() == 0 || !resource.is_link()) return claimed.floor();
+    return claimed.floor() +
+           ledger_.scale().ConvertLoad(stream_.GetUnreservedFloor(reservation).count());
+  };
+  return compute_mean(load, draft_) - compute_mean(former, stream_.reservation);
+}
+
+bool CapacityCheck::FitsFloorLimit(LedgerResource& resource, const SlotLoad& load,
+                                   const SlotLoad& former, int64_t reserve) const {
+  const ResourceBudget& budget = resource.budget;
+  const LoadUnits added_floor = ComputeAddedFloor(resource, load, former);
+  // A seek or a resume only moves a floor in time, for which the limit has a margin.
+  if (added_floor <= 0) return true;
+  const ResourceLedger& sum = resource.GetLoad();
+  const int64_t mean_sum = sum.reserved().floor() + budget.unreserved_floor + added_floor;
+  if (ExceedsFloorLimit(resource, mean_sum + reserve)) return false;
+  const int64_t capacity = budget.floor_limit - ComputeSeekHeadroom(resource, rules_) / 2 -
+                           budget.unreserved_paused_floor - reserve;
+  return sum.FitsFloor(load, former, static_cast<LoadUnits>(capacity));
 }
 
 PlacementFailure CapacityCheck::CheckCapacities(const Claim& claim, const BlockLoad& load,
@@ -194,10 +226,8 @@ PlacementFailure CapacityCheck::CheckPrimary(const Claim& claim) {
     }
     if (is_relieved) return shortage;
   }
-  const LoadUnits added_floor = load.floor() - former.floor();
   if (rules_.priority == Priority::kForced) {
-    const bool fits = added_floor <= 0 || sum.reserved().floor() + added_floor <= budget.limit;
-    return fits ? PlacementFailure() : shortage;
+    return sum.FitsFloor(load, former, budget.limit) ? PlacementFailure() : shortage;
   }
   if (budget.is_saturated && rules_.priority == Priority::kAdmission) {
     return Shortage{RefusalReason::kUnmeasured, resource.id};
@@ -205,9 +235,8 @@ PlacementFailure CapacityCheck::CheckPrimary(const Claim& claim) {
   if (is_backlogged && FindMaxDifference(load, former) > 0) return shortage;
 
   const bool is_urgent = rules_.priority >= Priority::kUrgent;
-  if (!is_urgent && added_floor > 0 &&
-      ExceedsFloorLimit(resource, sum.reserved().floor() + added_floor + viewer_floor +
-                                      SumClaimsAhead(resource).floor)) {
+  if (!is_urgent &&
+      !FitsFloorLimit(resource, load, former, viewer_floor + SumClaimsAhead(resource).floor)) {
     return Shortage{RefusalReason::kNoCapacity, resource.id, FindWaiterReason(resource)};
   }
   SpareRule spare{.covers_any_failure = !is_urgent};

@@ -32,11 +32,17 @@ class CapacityCheck {
   CapacityCheck(Ledger& ledger, StreamTable& streams, const PlannedStream& stream,
                 const Reservation& draft, const PlacementRules& rules, StreamLoad& draft_load);
 
+  // Call it after a change to the draft's last hop.
+  void UpdateSend();
   // Call it after a change to the draft's origin hop.
   void UpdateFetch();
   // Checks the claims that `part` of the draft's path adds to the earlier parts.
   PlacementFailure CheckPart(PathPart part);
 
+  const SlotLoad& GetSendLoad() { return GetLoad(LoadKind::kSend).send; }
+  // What the draft must leave free on `resource`, besides the spare and the holds.
+  LoadUnits ComputeHeadroom(const LedgerResource& resource) const;
+  ClaimedLoad FindReplacedLoad(const LedgerResource& resource);
   // The draft's load, or null if no check has needed it.
   const StreamLoad* FindLoad() { return has_send_load_ ? &GetLoad(LoadKind::kFetch) : nullptr; }
   // The loads that fitted a link's limit but not its measurement.
@@ -49,17 +55,20 @@ class CapacityCheck {
   // Several fills must not take the whole floor limit, or an idle link would admit nobody.
   bool MustLeaveViewerFloor(const LedgerResource& resource) const;
   WaiterClaim SumClaimsAhead(const LedgerResource& resource) const;
-  // What the draft must leave free on `resource`, besides the spare and the holds.
-  LoadUnits ComputeHeadroom(const LedgerResource& resource) const;
   // Names the waiters if a play fails beside them.
   std::optional<ClosureReason> FindWaiterReason(const LedgerResource& resource) const;
   // A sufficient test that `added_peak` fits and leaves the resource not nearly full.
   bool FitsUpperBounds(LedgerResource& resource, LoadUnits added_peak) const;
   bool ExceedsFloorLimit(const LedgerResource& resource, int64_t floor_sum) const;
+  // What the draft adds to the sum of the mean floors on `resource`.
+  LoadUnits ComputeAddedFloor(const LedgerResource& resource, const SlotLoad& load,
+                              const SlotLoad& former) const;
+  // Whether the floors, at their means and at each time, leave `reserve` of the floor limit free.
+  bool FitsFloorLimit(LedgerResource& resource, const SlotLoad& load, const SlotLoad& former,
+                      int64_t reserve) const;
   PlacementFailure CheckCapacities(const Claim& claim, const BlockLoad& load, auto fits);
   // The result has at least the load of `kind`.
   const StreamLoad& GetLoad(LoadKind kind);
-  ClaimedLoad FindReplacedLoad(const LedgerResource& resource);
 
   Ledger& ledger_;
   StreamTable& streams_;

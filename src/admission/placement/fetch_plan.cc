@@ -71,7 +71,7 @@ void SetSource(Reservation& draft, StreamId cache_fill_id) {
   draft.cache_fill_id = cache_fill_id;
   draft.cohort = {};
   draft.fetch_floor = draft.is_cached() ? Rate() : draft.send_floor;
-  Bytes size = ComputeFloorBufferSize(draft.send_floor);
+  Bytes size = ComputeFloorBufferSize(draft);
   if (const auto& send = draft.send) {
     size = std::max(size, ComputeRelayBufferSize(*send, *send->stored, 0_B, 0s, kRetention));
   }
@@ -81,6 +81,11 @@ void SetSource(Reservation& draft, StreamId cache_fill_id) {
 }  // namespace
 
 Bytes ComputeFloorBufferSize(Rate floor) { return floor * (kDefaultOriginLead + kRetention); }
+
+Bytes ComputeFloorBufferSize(const Reservation& reservation) {
+  return ComputeFloorBufferSize(
+      std::max(reservation.send_floor, reservation.varying_floor.max_rate));
+}
 
 const StoredSchedule& ChooseBalancedCurvePoint(Ledger& ledger, const PlannedStream& stream,
                                                const Reservation& draft, Bytes fetched_offset) {

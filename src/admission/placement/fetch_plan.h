@@ -9,6 +9,8 @@ namespace wavelength {
 
 // The relay buffer that a stream needs at its floor rate. No reservation has less.
 Bytes ComputeFloorBufferSize(Rate floor);
+// The same for the peak of a reservation's floor.
+Bytes ComputeFloorBufferSize(const Reservation& reservation);
 
 // The curve point at which the scarcest resource of draft.path lasts for the most such streams.
 const StoredSchedule& ChooseBalancedCurvePoint(Ledger& ledger, const PlannedStream& stream,

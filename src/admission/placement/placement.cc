@@ -4,6 +4,7 @@
 #include "admission/placement/capacity_check.h"
 #include "admission/placement/fetch_plan.h"
 #include "admission/placement/region_choice.h"
+#include "admission/placement/scene_downgrade.h"
 #include "admission/placement/start_burst.h"
 
 namespace wavelength {
@@ -81,6 +82,7 @@ class PathSearch {
       return false;
     }
     draft_.path = {.relay = relay, .origin = origins_.front()};
+    if (rules_.min_scene_downgrade_clock) PlanScenes(relay);
     const FitResult fit{check_.CheckPart(PathPart::kLastHop)};
     if (!fit.fits_limit()) return AcceptFit(fit);
     if (rules_.fetch_choice == FetchChoice::kUnchanged) {
@@ -97,6 +99,28 @@ class PathSearch {
       if (TryFetchPlan(fit)) return true;
     }
     return !are_origins_full_ && !lacks_origin_ && PlanOriginFetch() && TryFetchPlan(fit);
+  }
+
+  // Gives draft_ the scene downgrades that the egress of `relay` needs, and no others.
+  void PlanScenes(NodeIndex relay) {
+    const auto set_last_hop = [&](Reservation source) {
+      draft_.splices = std::move(source.splices);
+      draft_.send = std::move(source.send);
+      draft_.varying_floor = source.varying_floor;
+      check_.UpdateSend();
+    };
+    if (auto whole = std::exchange(whole_draft_, std::nullopt)) set_last_hop(*std::move(whole));
+    LedgerResource& egress = ledger_.GetResource({relay, ResourceKind::kEgress});
+    if (!HasAudiencePeak(ledger_, egress, stream_)) return;
+    const SceneBudget budget{.load = &check_.GetSendLoad(),
+                             .replaced_load = check_.FindReplacedLoad(egress).primary,
+                             .headroom = check_.ComputeHeadroom(egress),
+                             .leaves_room = rules_.priority == Priority::kAdmission,
+                             .min_clock = *rules_.min_scene_downgrade_clock};
+    if (auto downgraded = DraftSceneDowngrades(ledger_, egress, stream_, draft_, budget)) {
+      whole_draft_ = draft_;
+      set_last_hop(*std::move(downgraded));
+    }
   }
 
   bool PlanOriginFetch() {
@@ -242,6 +266,7 @@ class PathSearch {
   const Reservation& former_;
   const PlacementRules& rules_;
   Reservation draft_;
+  std::optional<Reservation> whole_draft_;  // draft_ before its scene downgrades, if it has any.
   CapacityCheck check_;
   NodeRanker ranker_;
   NodeList origins_;
@@ -351,6 +376,13 @@ PlacementFailure StreamPlacer::PlanRendition(const PlannedStream& stream,
   auto draft = switched ? DraftJoinedSend(ledger_, stream, *switched, options) : std::nullopt;
   if (!draft) return kScheduleShortage;
   rules.is_lowest_rendition = rendition == stream.renditions.lowest;
+  if (rendition == stream.renditions.best && !rules.is_lowest_rendition && !rules.relieved_link) {
+    rules.min_scene_downgrade_clock =
+        std::max(rules.min_scene_downgrade_clock.value_or(Duration::min()),
+                 position.clock + kMinSceneDuration);
+  } else {
+    rules.min_scene_downgrade_clock.reset();
+  }
   if (position.is_connected) {
     rules.required_relay = stream.reservation.path.relay;
     rules.fetched_offset = switched->fetched_offset;
@@ -358,6 +390,28 @@ PlacementFailure StreamPlacer::PlanRendition(const PlannedStream& stream,
   return MayStartWithBurst(stream, *switched, rules, options)
              ? PlaceStart(stream, *std::move(draft), rules)
              : PlaceStream(stream, *std::move(draft), rules);
+}
+
+PlacementFailure StreamPlacer::PlanReplacement(const PlannedStream& stream, NodeIndex former_relay,
+                                               bool can_await_probe) {
+  const auto [best, lowest] = stream.renditions;
+  const PlaybackPosition position = MakeStartPosition(stream, stream.requested_position);
+  PlacementFailure failure;
+  for (uint32_t rendition = best; rendition <= lowest; ++rendition) {
+    const SendOptions options = rendition == best ? SendOptions() : kDowngradeOptions;
+    PlacementRules rules{.priority = Priority::kUpgrade};
+    failure = PlanRendition(stream, position, rendition, rules, options);
+    if (!failure) break;
+    // The ranking lists only a few relays, and may omit the one that has the freed capacity.
+    rules.required_relay = former_relay;
+    if (ledger_.topology().IsUp(former_relay) &&
+        ledger_.topology().FindRegionOfRelay(former_relay) == stream.region &&
+        !PlanRendition(stream, position, rendition, rules, options)) {
+      return std::nullopt;
+    }
+    if (can_await_probe && failure->reason == RefusalReason::kUnmeasured) break;
+  }
+  return failure;
 }
 
 PlacementFailure StreamPlacer::PlanAdmission(const PlannedStream& stream) {

@@ -26,6 +26,13 @@ bool AwaitsFill(const CacheIndex& cache, const PlannedStream& stream,
          cache.ComputeFillDelay(stream, position.splices.front().keyframe_index) > 0s;
 }
 
+// The time from which the floors on `link` leave room for the peak of the stream's floor.
+Duration EstimateFloorDelay(Ledger& ledger, const PlannedStream& stream, ResourceId link) {
+  LedgerResource& resource = ledger.GetResource(link);
+  return resource.GetLoad().FindFloorDelay(resource.budget.limit -
+                                           ledger.scale().ConvertLoad(stream.GetFloor().count()));
+}
+
 bool HasUnavailableNode(const Topology& topology, const PlannedStream& stream) {
   const auto is_up = std::bind_front(&Topology::IsUp, &topology);
   const auto lacks_relay = [](const Region& region) {
@@ -270,9 +277,17 @@ PlanResult PlaybackPlanner::PlanContinuation(const PlannedStream& stream,
 PlanResult PlaybackPlanner::PlanSeek(const PlannedStream& stream, Duration time) {
   PlaybackPosition start = MakeStartPosition(stream, time);
   PlanResult result = PlanContinuation(stream, start, pb::CAUSE_SEEK);
-  if (std::holds_alternative<StreamChange>(result) || !AwaitsFill(streams_.cache(), stream, start))
-    return result;
+  if (std::holds_alternative<StreamChange>(result)) return result;
+  const bool awaits_fill = AwaitsFill(streams_.cache(), stream, start);
+  const std::optional<ResourceId> link = std::get<Shortage>(result).resource;
+  if (!awaits_fill && !(link && stream.reservation.has_varying_floor())) return result;
   Reservation paused = DraftStopped(stream, pb::STREAM_PAUSED, start);
+  if (!awaits_fill) {
+    paused.startup_delay = EstimateFloorDelay(ledger_, stream, *link);
+    paused.splices.front().rendition = stream.reservation.rendition();
+    streams_.ReplaceReservation(stream, std::move(paused));
+    return StreamChange{stream.id, pb::CAUSE_SEEK, pb::CLOCK_STOPPED};
+  }
   paused.startup_delay =
       streams_.cache().ComputeFillDelay(stream, start.splices.front().keyframe_index);
   if (const PlannedStream* fill =

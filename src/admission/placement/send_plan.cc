@@ -15,9 +15,9 @@
 namespace wavelength {
 namespace {
 
-// The guard time is at most half of the buffer, and it must outlast the detection of a silent
-// relay.
-constexpr Duration kMinBufferDuration = 2 * (kRelaySilenceTimeout + kMaxWriteInterval);
+// The guard time is half of the buffer, less one tick, and it must outlast the detection of a
+// silent relay; see journal/least-client-buffer.md.
+constexpr Duration kMinBufferDuration = 2 * (kRelaySilenceTimeout + kScheduleTick);
 
 // Where schedules are summed, filling more of a client's buffer costs more rate than its smoothing
 // saves, unless that lowers a peak of the sum; see journal/admission-tuning.md.
@@ -26,11 +26,28 @@ constexpr Duration kMaxUsefulBufferDuration = 17s;
 // A viewer sees an upgrade only after playing what it has buffered of the lower rendition.
 constexpr Duration kMaxDowngradedBufferDuration = 25s;
 
-// A stream that releases its floor keeps this fraction, so that its relay does not fall silent.
+// A stream whose floor varies or is released keeps this fraction of the floor's peak at all times,
+// so that its relay does not fall silent.
 constexpr double kResidualFloorFraction = 0.125;
 
 Bytes ComputeMinClientBufferSize(const Rendition& rendition) {
   return std::max(rendition.min_buffer_size(), rendition.mean_rate() * kMinBufferDuration);
+}
+
+// Constant floors above the floor limit's share of their streams' mean rates would fill a link
+// before the schedules do.
+bool NeedsVaryingFloor(const Ledger& ledger, const PlannedStream& stream) {
+  const LoadScale scale = ledger.scale();
+  const Rate mean_rate = stream.ladder[stream.renditions.best].mean_rate();
+  return ledger.config().policy == AdmissionPolicy::kProfile &&
+         scale.ConvertLoad(stream.GetFloor().count()) >
+             ledger.ComputeFloorLimit(scale.ConvertLoad(mean_rate.count()));
+}
+
+VaryingFloor MakeVaryingFloor(const PlannedStream& stream, uint32_t rendition) {
+  const double fraction =
+      stream.ladder[stream.renditions.lowest].mean_rate() / stream.ladder[rendition].mean_rate();
+  return {static_cast<float>(std::min(fraction, 1.0)), stream.GetFloor()};
 }
 
 std::optional<size_t> ChooseScheduleIndex(Ledger& ledger, const PlannedStream& stream,
@@ -120,7 +137,9 @@ std::optional<Reservation> DraftJoinedSend(Ledger& ledger, const PlannedStream& 
     max_rate = std::min(max_rate.value_or(limit), limit);
   }
   const bool keeps_floor = !options.floorless_buffer_duration;
-  const Rate min_rate = keeps_floor ? floor : floor.ScaleBy(kResidualFloorFraction);
+  const bool has_varying_floor = NeedsVaryingFloor(ledger, stream);
+  const Rate min_rate =
+      keeps_floor && !has_varying_floor ? floor : floor.ScaleBy(kResidualFloorFraction);
   std::optional<size_t> schedule_index = ChooseScheduleIndex(ledger, stream, position, options);
   if (!max_rate) {
     schedule_index =
@@ -165,6 +184,8 @@ std::optional<Reservation> DraftJoinedSend(Ledger& ledger, const PlannedStream& 
       .send = std::move(join->schedule),
       .policy = policy,
       .send_floor = min_rate,
+      .varying_floor =
+          has_varying_floor ? MakeVaryingFloor(stream, position.rendition()) : VaryingFloor(),
       .startup_delay = join->startup_delay,
       .initial_guard = join->initial_guard,
       .stopped_position = {
@@ -224,7 +245,8 @@ Reservation DraftStopped(const PlannedStream& stream, pb::StreamState state,
     draft.path = former.path;
     draft.send_floor = former.send_floor;
     draft.fetch_floor = former.fetch_floor;
-    draft.relay_buffer_size = draft.backup_buffer_size = ComputeFloorBufferSize(former.send_floor);
+    draft.varying_floor = former.varying_floor;
+    draft.relay_buffer_size = draft.backup_buffer_size = ComputeFloorBufferSize(former);
     draft.cache_fill_id = former.cache_fill_id;
     draft.cohort = former.cohort;
     if (former.is_cached() && former.relay_buffer_size == 0_B)

@@ -4,6 +4,7 @@
 
 #include "admission/cache/seek_copies.h"
 #include "admission/placement/region_choice.h"
+#include "admission/placement/scene_downgrade.h"
 #include "admission/placement/waiter_claims.h"
 #include "admission/replanning/path_repair.h"
 
@@ -92,6 +93,9 @@ std::vector<StreamId> BatchReplanner::SelectStreams() {
     if (should_move || may_improve) {
       entry.next_replan_time = ledger_.now() + kRetryInterval;
       if (should_move || MayUpgrade(*entry.stream, expected_loads)) ids.push_back(entry.stream->id);
+    } else if (entry.next_scene_upgrade_time <= ledger_.now()) {
+      entry.next_replan_time = ledger_.now() + kRetryInterval;
+      ids.push_back(entry.stream->id);
     }
     return ids.size() < kMaxSelectedPerCall;
   });
@@ -201,6 +205,8 @@ std::vector<StreamChange> BatchReplanner::ReplanStreams(std::span<const StreamPr
       DrainStream(reported);
     } else if (IsDegraded(*reported.stream)) {
       UpgradeStream(reported);
+    } else {
+      UpgradeScene(reported);
     }
     MoveToCachingRelay(reported);
     ReturnToRegion(reported);
@@ -335,6 +341,23 @@ void BatchReplanner::ReturnToRegion(ReportedStream& reported) {
   if (reported.PlanReconnection(placer_, ledger_.now(), stream.renditions.best, rules)) return;
   reported.RecordChange(pb::CAUSE_UPGRADE);
   reported.change->plan_option = "return_to_region";
+}
+
+void BatchReplanner::UpgradeScene(ReportedStream& reported) {
+  const PlannedStream& stream = *reported.stream;
+  const LedgerTime now = ledger_.now();
+  StreamTableEntry& entry = streams_.GetEntry(stream.id);
+  if (now < entry.next_scene_upgrade_time) return;
+  entry.next_scene_upgrade_time = ChooseSceneUpgradeTime(stream, now);
+  const std::optional<Duration> scene_time = FindSceneDowngradeTime(stream, now);
+  if (!scene_time || !reported.CanChangeSchedule()) return;
+  // A smaller gain would not be worth a log record, or two more switches.
+  const Duration min_clock = std::max(*scene_time, reported.position.clock) + kMinSceneDuration;
+  if (!placer_.PlanRendition(
+          stream, reported.position, stream.renditions.best,
+          {.priority = Priority::kUpgrade, .min_scene_downgrade_clock = min_clock})) {
+    reported.RecordChange(pb::CAUSE_UPGRADE);
+  }
 }
 
 void BatchReplanner::UpgradeStream(ReportedStream& reported) {

@@ -42,6 +42,8 @@ class BatchReplanner {
   void MoveToCachingRelay(ReportedStream& reported);
   void ReturnToRegion(ReportedStream& reported);
   void UpgradeStream(ReportedStream& reported);
+  // Removes or postpones the stream's next scene downgrade if it is due and no longer needed.
+  void UpgradeScene(ReportedStream& reported);
 
   Ledger& ledger_;
   StreamTable& streams_;

@@ -15,10 +15,6 @@ namespace {
 constexpr Duration kBacklogDrainTime = 2s;
 constexpr Duration kFullLinkBacklogDrainTime = kFullGuardTime + kSlotDuration;
 
-// A stream with a higher mean rate is rarely below its floor, so it cannot fill a relay buffer from
-// the unused rate.
-constexpr double kMaxMeanToFloorRatioForPrefetch = 1.3;
-
 // A stream has one pending read, so its next frames can wait for the link's queue twice.
 constexpr int kQueueWaitCount = 2;
 // If the load exceeds the limit by this ratio, a larger margin only changes which streams are
@@ -194,8 +190,8 @@ class LoadShedder {
     if (!reported.CanChangeSchedule()) return false;
     switch (option.action) {
       case PlanAction::kAddRelayBuffer:
-        return (reservation.policy != AdmissionPolicy::kProfile ||
-                stream.GetMeanRate() / reservation.send_floor <= kMaxMeanToFloorRatioForPrefetch) &&
+        // Only a stream that reserves more than its schedule has unused rate to fill a buffer.
+        return reservation.policy != AdmissionPolicy::kProfile &&
                !IsLastHop(reservation, link_.id) && !LacksLead(reservation) &&
                !reported.progress->is_off_plan;
       case PlanAction::kMove:

@@ -44,7 +44,7 @@ Rate GetBackupRate(const PlannedStream& stream) {
   const Reservation& reservation = stream.reservation;
   return reservation.send && !reservation.has_floor_backup
              ? stream.GetCurveRate(reservation.rendition())
-             : reservation.send_floor;
+             : reservation.send_floor + stream.GetUnreservedFloor(reservation);
 }
 
 }  // namespace

@@ -90,8 +90,10 @@ Renegotiator::Round Renegotiator::StartRound(ResourceId link,
   Round round{.start_time = ledger_.now()};
   const bool is_deep_drop =
       (1 - ledger_.config().max_capacity_drop) * peak_load > kDeepDropFactor * limit;
-  const bool is_final = is_deep_drop || resource.GetLoad().reserved().floor() > limit ||
-                        ledger_.now() > overcommitment.start_time + kMaxOvercommitmentDuration;
+  const bool is_final =
+      is_deep_drop ||
+      resource.GetLoad().reserved().floor() + resource.budget.unreserved_floor > limit ||
+      ledger_.now() > overcommitment.start_time + kMaxOvercommitmentDuration;
   round.facts = is_deep_drop ? situation::kDeepDrop : situation::kDrop;
   if (is_final) round.facts |= situation::kFinalRound;
   const FirstRound& first_round =

@@ -119,6 +119,10 @@ void ClientCore::SeekBy(Duration distance, Instant now) {
 void ClientCore::Stop(Instant now) {
   AdvancePlayout(now);
   is_stop_requested_ = true;
+  if (std::exchange(defers_release_, false) && phase_ == Phase::kReleasing &&
+      now < retrier_.start_time()) {
+    return BeginCall(StreamCallKind::kStop, now);
+  }
   // A request without a reply has no stream ID to release yet.
   if (phase_ != Phase::kRequesting && phase_ < Phase::kReleasing) FinishPlayback(kStopped, now);
   if (phase_ == Phase::kRequesting && retrier_.last_shed_time()) {
@@ -536,7 +540,8 @@ void ClientCore::FinishPlayback(ClientEventKind kind, Instant now, const Problem
   playout_.StopClock();
   EnterPhase(stream_ ? Phase::kReleasing : Phase::kFinished, now);
   ReportEvent(kind, now, problem);
-  if (stream_) BeginCall(StreamCallKind::kStop, now);
+  const Duration delay = defers_release_ && kind == kEnded ? kViewerHeartbeatInterval : Duration();
+  if (stream_) BeginCall(StreamCallKind::kStop, now, delay);
 }
 
 // Ends the connection and the call of the previous phase.

@@ -67,6 +67,12 @@ void ChangePipeline::SubmitChange(const StreamChange& change, ChangeDetails deta
   const bool is_paused_by_call = change.cause == pb::CAUSE_PAUSE && !details.is_from_report;
   PendingChange& pending = CreatePendingChange(change, summary, std::move(details));
   if (on_done) pending.callbacks.push_back(std::move(on_done));
+  if (const StreamId replaced_id = change.replaced_stream_id) {
+    // The number supersedes delayed attempts of that stream's play, as that of a stop does.
+    const uint32_t sequence = context_.state.FindStream(replaced_id)->revision.call_sequence + 1;
+    CreatePendingChange({replaced_id, pb::CAUSE_STOP, pb::CLOCK_STOPPED},
+                        context_.planner.SummarizeStream(replaced_id), {.call_sequence = sequence});
+  }
 
   // A change that only gives up capacity needs no node's consent. A paused stream that moves takes
   // its floor to another relay, whose last measurement may be old.
@@ -261,6 +267,8 @@ void ChangePipeline::HandleAcknowledged(StreamId id) {
 
 void ChangePipeline::AppendToLog(StreamId id) {
   const PendingChange& pending = *pending_.at(id);
+  const StreamId replaced_id = pending.change.replaced_stream_id;
+  if (replaced_id != 0) AppendToLog(replaced_id);
   context_.planner.RecordLoggedChange(id);
   const auto write_record = [&](pb::LogRecord& record) {
     pb::StreamRecord& stream = *record.mutable_stream();
@@ -273,13 +281,17 @@ void ChangePipeline::AppendToLog(StreamId id) {
       stream.set_resource(context_.planner.FormatResource(*resource));
     }
     if (!change.plan_option.empty()) stream.set_plan_option(std::string(change.plan_option));
+    stream.set_replaced_stream_id(replaced_id);
   };
-  log_.AppendInPlace(write_record, [this, id] { CommitChange(id); });
+  log_.AppendInPlace(write_record, [this, id] { CommitChange(id); }, replaced_id != 0);
 }
 
 void ChangePipeline::CommitChange(StreamId id) {
-  if (const PendingChange& change = *pending_.at(id);
-      change.is_admission && !IsAdmissionValid(id, change)) {
+  // A rollback would leave the viewer of a replaced stream with neither, so that admission stands
+  // like a seek.
+  if (const PendingChange& change = *pending_.at(id); change.is_admission &&
+                                                      change.change.replaced_stream_id == 0 &&
+                                                      !IsAdmissionValid(id, change)) {
     return RollBackAdmission(id);
   }
   const std::unique_ptr<PendingChange> pending = ExtractChange(id);
@@ -353,6 +365,7 @@ void ChangePipeline::AbortChange(StreamId id) {
   const std::unique_ptr<PendingChange> pending = ExtractChange(id);
   context_.planner.AbortChange(id, context_.ledger_time());
   if (context_.state.FindStream(id)->revision.generation == 0) context_.state.EraseStream(id);
+  if (pending->change.replaced_stream_id != 0) AbortChange(pending->change.replaced_stream_id);
   for (const Callback& callback : pending->callbacks) callback(false);
 }
 

@@ -37,7 +37,8 @@ class ChangePipeline {
   ChangePipeline(LeaderContext& context, LogWriter& log, NodeSessions& sessions,
                  ViewerMonitor& viewers);
 
-  // Adds a StreamEntry if the stream has none. `on_done` may run before SubmitChange returns.
+  // Adds a StreamEntry if the stream has none. `on_done` may run before SubmitChange returns. The
+  // end of a replaced stream enters the log in the same batch, or is aborted with the change.
   void SubmitChange(const StreamChange& change, ChangeDetails details = {},
                     Callback on_done = nullptr);
   // Calls back after the stream's pending change.

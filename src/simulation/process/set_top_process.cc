@@ -10,7 +10,8 @@ SetTopProcess::SetTopProcess(SimulatedWorld& world, SimulatedHost& host, const V
       calls_only_controllers_(
           world.random.DrawBernoulli(world.model.controller_only_viewer_fraction)),
       servers_{controller_names().size(), world.random.DrawIndex(controller_names().size())},
-      recorder_(play.viewer, /*is_slow=*/false, now() - world.clock.now()),
+      recorder_(play.replaces_stream ? MakeSuccessorNumber(std::ssize(world.hosts)) : play.viewer,
+                /*is_slow=*/false, now() - world.clock.now()),
       core_(play_call(), servers_, *this, play_call().stream_id) {
   if (!calls_only_controllers_ &&
       !world.random.DrawBernoulli(world.model.cold_cache_viewer_fraction)) {
@@ -206,6 +207,9 @@ void SetTopProcess::RecordEvent(std::optional<ViewerEvent> event) {
     world().WriteTrace(fmt::format(
         "{} event stream_id: {} {} level: {} playout_us: {}", host().name(), event->stream_id, line,
         core_.buffer().level().count(), core_.buffer().position().count()));
+  }
+  if (event->kind == ViewerEventKind::kAdmitted && play_request().replaces_stream) {
+    host().RunAfter(0s, [this] { TakeOverViewer(); });
   }
   world().viewer_events.push_back(std::move(*event));
 }

@@ -13,6 +13,7 @@ class ViewerProcess : public RequestingProcess {
   // After kVanish, the caller cuts the host's power.
   virtual void ApplyRequest(const ViewerRequest& request) = 0;
   virtual Progress GetProgress() const = 0;
+  const ViewerRequest& play_request() const { return play_request_; }
 
  protected:
   ViewerProcess(SimulatedWorld& world, SimulatedHost& host, const ViewerRequest& play);
@@ -21,7 +22,11 @@ class ViewerProcess : public RequestingProcess {
   const StreamCall& play_call() const { return play_call_; }  // With the stream ID.
   const std::vector<std::string>& controller_names() const { return controller_names_; }
 
+  // Stops the stream that this one has replaced, and takes over the later requests of its viewer.
+  void TakeOverViewer();
+
  private:
+  const ViewerRequest play_request_;
   std::shared_ptr<const Title> title_;
   StreamCall play_call_;
   std::vector<std::string> controller_names_;

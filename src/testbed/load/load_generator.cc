@@ -6,6 +6,7 @@
 #include "client/driver/relay_list.h"
 #include "scenario/scenario_catalog.h"
 #include "scenario/scenario_cluster.h"
+#include "scenario/viewer_commands.h"
 #include "testbed/load/handshake_threads.h"
 #include "testbed/load/load_viewer.h"
 #include "testbed/load/segment_viewer.h"
@@ -45,7 +46,7 @@ Task<> MaintainRelayList(int region_index, ViewerPopulation& population) {
   }
 }
 
-void ExecuteRequest(const ViewerRequest& request, const TitleGenerator& titles,
+void ExecuteRequest(ViewerRequest request, const TitleGenerator& titles, const LoadOptions& options,
                     ViewerPopulation& population) {
   if (request.plays_hls && request.action == ViewerAction::kPlay) {
     const auto viewer = std::make_shared<SegmentViewer>(
@@ -58,13 +59,21 @@ void ExecuteRequest(const ViewerRequest& request, const TitleGenerator& titles,
     if (const auto viewer = entry->second.lock()) return viewer->ApplyRequest(request);
     population.segment_viewers.erase(entry);
   }
-  const auto viewer = population.viewers.find(request.viewer);
+  LoadViewer* const viewer = population.FindViewer(request.viewer);
   if (request.action != ViewerAction::kPlay) {
-    if (viewer != population.viewers.end()) viewer->second->ApplyRequest(request);
+    if (viewer != nullptr) viewer->ApplyRequest(request);
     return;
   }
+  std::optional<LoadViewer::Predecessor> predecessor;
+  if (request.replaces_stream && viewer != nullptr) {
+    predecessor = {request.viewer, viewer->GetStreamId()};
+    request.viewer =
+        MakeSuccessorNumber(population.successor_count++ * options.part_count + options.part_index);
+  } else {
+    population.successor_numbers.erase(request.viewer);
+  }
   population.viewers[request.viewer] = std::make_unique<LoadViewer>(
-      request, titles.DrawRecipe(request.title_index).parameters, population);
+      request, titles.DrawRecipe(request.title_index).parameters, population, predecessor);
 }
 
 Task<> ExecuteRequests(RequestSource& requests, const TitleGenerator& titles,
@@ -72,7 +81,7 @@ Task<> ExecuteRequests(RequestSource& requests, const TitleGenerator& titles,
   while (const std::optional<ViewerRequest> request = requests.ReadNext()) {
     if (request->viewer % options.part_count != options.part_index) continue;
     co_await SleepUntil(population.start_time + request->time);
-    ExecuteRequest(*request, titles, population);
+    ExecuteRequest(*request, titles, options, population);
   }
 }
 

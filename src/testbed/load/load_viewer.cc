@@ -7,9 +7,17 @@
 
 namespace wavelength {
 
+LoadViewer* ViewerPopulation::FindViewer(int64_t number) const {
+  const auto successor = successor_numbers.find(number);
+  const auto viewer =
+      viewers.find(successor == successor_numbers.end() ? number : successor->second);
+  return viewer == viewers.end() ? nullptr : viewer->second.get();
+}
+
 LoadViewer::LoadViewer(const ViewerRequest& play, const SyntheticParameters& title,
-                       ViewerPopulation& population)
+                       ViewerPopulation& population, std::optional<Predecessor> predecessor)
     : play_(play),
+      predecessor_(std::move(predecessor)),
       title_duration_(title.duration),
       population_(population),
       recorder_(play.viewer, play.is_slow, population.start_time) {
@@ -26,9 +34,10 @@ void LoadViewer::SendPlay(Duration scheduled_time) {
   has_media_answer_ = false;
   RecordPhase(ViewerEventKind::kRequested, ReadClock(), retry_count_,
               FormatRegionName(play_.region_index));
-  const StreamClientOptions options{.request = MakePlayCall(play_, title_duration_),
-                                    .relays = population_.relays_by_region.at(play_.region_index),
-                                    .applies_backpressure = false};
+  StreamClientOptions options{.request = MakePlayCall(play_, title_duration_),
+                              .relays = population_.relays_by_region.at(play_.region_index),
+                              .applies_backpressure = false};
+  if (predecessor_) options.request.replaces_stream = predecessor_->stream_id;
   client_ = std::make_shared<StreamClient>(population_.context, options,
                                            static_cast<StreamObserver&>(*this));
   recorder_.SetCommandTime(scheduled_time);
@@ -82,12 +91,21 @@ void LoadViewer::HandleEvent(const ClientEvent& event) {
     task_lifetime_ = std::make_shared<bool>();
     SpawnTask(population_.context.loop.executor(), RunSlowReader(task_lifetime_));
   }
+  if (event.kind == ClientEventKind::kAdmitted && predecessor_) TakeOverViewer();
   if (event.kind == ClientEventKind::kSeekStarted) awaits_first_byte_ = false;
   if (event.kind != ClientEventKind::kRefused) return;
   if (const auto delay =
           ChoosePlayRetryDelay(population_.scenario, play_.viewer, retry_count_, *event.problem)) {
     retry_time_ = event.time - population_.start_time + *delay;
   }
+}
+
+void LoadViewer::TakeOverViewer() {
+  if (LoadViewer* replaced = population_.FindViewer(predecessor_->viewer)) {
+    replaced->ApplyRequest(
+        {.time = ReadClock() - population_.start_time, .action = ViewerAction::kStop});
+  }
+  population_.successor_numbers[predecessor_->viewer] = play_.viewer;
 }
 
 void LoadViewer::HandleData(std::string_view /*data*/) {

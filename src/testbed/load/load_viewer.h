@@ -18,9 +18,17 @@ struct ViewerPopulation;
 // One viewer of the load generator. It is used only on the thread of its context.
 class LoadViewer final : private StreamObserver {
  public:
+  // The stream that a play replaces, and the number of its viewer in the requests.
+  struct Predecessor {
+    int64_t viewer = 0;
+    std::string stream_id;
+  };
+
   // Sends the play request. The viewer removes itself from `population` when it has left.
   LoadViewer(const ViewerRequest& play, const SyntheticParameters& title,
-             ViewerPopulation& population);
+             ViewerPopulation& population, std::optional<Predecessor> predecessor = std::nullopt);
+
+  std::string GetStreamId() const { return client_ ? client_->public_id() : ""; }
 
   // Can destroy this object.
   void ApplyRequest(const ViewerRequest& request);
@@ -39,10 +47,12 @@ class LoadViewer final : private StreamObserver {
   void HandleFinished() override;
   void CountPlayedBytes();
   void Vanish();
+  void TakeOverViewer();
   Task<> RunSlowReader(std::weak_ptr<void> lifetime);
   Task<> RetryPlay(Duration scheduled_time, std::weak_ptr<void> lifetime);
 
   ViewerRequest play_;  // With the time of the latest retry.
+  std::optional<Predecessor> predecessor_;
   int retry_count_ = 0;
   std::optional<Duration> retry_time_;  // From a refusal until the retry.
   bool awaits_decision_ = false;
@@ -60,6 +70,9 @@ class LoadViewer final : private StreamObserver {
 
 // The viewers of one thread, and what they share.
 struct ViewerPopulation {
+  // The one that executes the requests of viewer `number`, or null.
+  LoadViewer* FindViewer(int64_t number) const;
+
   const Scenario& scenario;
   Instant start_time;
   ClientContext context;
@@ -69,6 +82,9 @@ struct ViewerPopulation {
   Bytes played_size;                        // Up to each viewer's last event or AdvancePlayout.
   std::unordered_map<int64_t, std::unique_ptr<LoadViewer>> viewers;
   std::unordered_map<int64_t, std::weak_ptr<SegmentViewer>> segment_viewers;
+  // Of the viewers that have replaced their streams.
+  std::unordered_map<int64_t, int64_t> successor_numbers;
+  int64_t successor_count = 0;
 };
 
 }  // namespace wavelength

@@ -56,6 +56,13 @@ WavelengthResult wavelength_prefetch_relays(const WavelengthOptions* options);
 WavelengthResult wavelength_player_open(const WavelengthOptions* options,
                                         WavelengthPlayer** player);
 
+// The same for the viewer's next title, which takes over the capacity of `previous` ahead of the
+// queue. If it is admitted, the stream of `previous` ends; if it is refused, that stream continues.
+// Call it while `previous` plays or within 3 s of its end, and close `previous` only after the
+// first read of `*player`. `previous` may be NULL.
+WavelengthResult wavelength_player_open_next(const WavelengthOptions* options,
+                                             WavelengthPlayer* previous, WavelengthPlayer** player);
+
 // Blocks until a frame is due for decoding, and copies up to `capacity` bytes of the stream. Sets
 // `*size` to 0 at the end of the title and after wavelength_player_stop.
 WavelengthResult wavelength_player_read(WavelengthPlayer* player, void* buffer, size_t capacity,

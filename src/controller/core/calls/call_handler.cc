@@ -303,7 +303,11 @@ void CallHandler::ExecutePlay(CallId id, const StreamCall& call) {
   if (!log_limiter_.CanLogPlay(call.quota_key, context_.now)) {
     return RefuseCall(id, MakeChangeRateProblem());
   }
-  if (IsQuotaFull(call.quota_key)) return RefuseCall(id, MakeQuotaProblem(config));
+  const StreamEntry* replaced = context_.state.FindStream(call.replaced_stream_id);
+  if (replaced && changes_.IsPending(replaced->id)) {
+    return changes_.AwaitChange(replaced->id, [this, id](bool) { ExecuteCall(id); });
+  }
+  if (IsQuotaFull(call.quota_key, replaced)) return RefuseCall(id, MakeQuotaProblem(config));
 
   const pb::StreamRequest request = MakeStreamRequest(call, title.get());
   const Duration max_wait =
@@ -313,18 +317,24 @@ void CallHandler::ExecutePlay(CallId id, const StreamCall& call) {
   if (retries_.size() >= kMinBurstSize) burst_end_time_ = context_.now + kBurstDuration;
   const bool can_await_probe =
       context_.now >= burst_end_time_ && CanAwaitProbe(*calls_.Find(id), context_.now);
-  const PlanOutcome outcome = context_.planner.AdmitStream(
-      call.stream_id, title, request, max_wait, context_.ledger_time(), viewer_key,
-      /*queues_for_probe=*/!can_await_probe, context_.nodes.FindNode(call.asked_relay));
+  const std::optional<NodeIndex> asked_relay = context_.nodes.FindNode(call.asked_relay);
+  const PlanOutcome outcome =
+      replaced
+          ? context_.planner.ReplaceStream(replaced->id, call.stream_id, title, request,
+                                           context_.ledger_time(), can_await_probe, asked_relay)
+          : context_.planner.AdmitStream(call.stream_id, title, request, max_wait,
+                                         context_.ledger_time(), viewer_key,
+                                         /*queues_for_probe=*/!can_await_probe, asked_relay);
   if (std::holds_alternative<StreamChange>(outcome)) {
     context_.state.AddStream(call.stream_id, call.viewer, call.quota_key);
   }
   HandleOutcome(id, outcome, {.live_splices = SpliceList(), .prober_key = call.prober_key});
 }
 
-bool CallHandler::IsQuotaFull(uint64_t quota_key) const {
+bool CallHandler::IsQuotaFull(uint64_t quota_key, const StreamEntry* replaced) const {
   const int limit = context_.options.admission.max_streams_per_viewer;
   int count = context_.state.CountStreamsInQuota(quota_key);
+  count -= replaced && replaced->quota_key == quota_key && !context_.state.IsDisposable(*replaced);
   if (limit <= 0 || count < limit) return false;
   for (const StreamId id : context_.state.ListDisposableStreams(quota_key)) {
     const bool is_resuming = context_.planner.SummarizeStream(id).path.has_value();
@@ -596,8 +606,9 @@ void CallHandler::HandleOutcome(CallId id, const PlanOutcome& outcome, ChangeDet
   }
   changes_.SubmitChange(
       std::get<StreamChange>(outcome), std::move(details),
-      [this, id, stream_id = call.stream_id,
+      [this, id, stream_id = call.stream_id, replaced_id = call.replaced_stream_id,
        is_play = call.kind == StreamCallKind::kPlay](bool is_durable) {
+        if (is_durable) WakeLongPolls(replaced_id);
         const auto repeat_play = [this, id](bool) { ExecuteCall(id); };
         if (is_durable && is_play && EndExcessParkedStream(stream_id, repeat_play)) return;
         if (is_durable) return calls_.ReplyWithStream(id);

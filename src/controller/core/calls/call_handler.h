@@ -58,7 +58,7 @@ class CallHandler {
   // Answers a call that needs no change, once no attempt of an earlier call can undo it.
   void ReplyWithoutChange(CallId id);
   // Whether the limit of streams is reached without the parked ones that a play may end.
-  bool IsQuotaFull(uint64_t quota_key) const;
+  bool IsQuotaFull(uint64_t quota_key, const StreamEntry* replaced = nullptr) const;
   // Ends one of those if the admission of `admitted_id` has exceeded the limit. Returns whether it
   // did, and only then calls back.
   bool EndExcessParkedStream(StreamId admitted_id, ChangePipeline::Callback on_done = nullptr);

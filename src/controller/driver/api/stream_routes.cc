@@ -43,6 +43,7 @@ class StreamRoutes {
     if (call->kind == StreamCallKind::kPlay) {
       const Status status = service_.PreparePlay(request, *call);
       if (!status) co_return MakeErrorResponse(status.error());
+      if (const auto problem = VerifyReplacedStream(*call)) co_return EncodeProblem(*problem);
     } else if (const auto id = VerifyStreamId(context_.secret.GetSigner(kStreamKeyPath),
                                               request.path_parameters[0])) {
       call->stream_id = *id;
@@ -85,6 +86,24 @@ class StreamRoutes {
   }
 
  private:
+  // The signed ID is the credential of a stream, so only its viewer can replace it.
+  std::optional<Problem> VerifyReplacedStream(StreamCall& play) const {
+    if (play.replaces_stream.empty()) return std::nullopt;
+    const std::optional<StreamId> id =
+        VerifyStreamId(context_.secret.GetSigner(kStreamKeyPath), play.replaces_stream);
+    if (!id) {
+      return Problem{ProblemReason::kUnknownStream, "replaces_stream is not a valid stream ID"};
+    }
+    if (GetShardOfStream(*id) != GetShardOfStream(play.stream_id)) {
+      return Problem{ProblemReason::kInvalidRequest,
+                     fmt::format("replaces_stream names a stream of another shard than that of "
+                                 "region {}; stop it, and play without replaces_stream",
+                                 QuoteText(play.region))};
+    }
+    play.replaced_stream_id = *id;
+    return std::nullopt;
+  }
+
   Task<HttpResponse> ExecuteCall(ServerRequest& request, StreamCall call) const {
     call.forwarding_delay = context_.shard_router.GetForwardingDelay(request);
     const StreamCallKind kind = call.kind;

@@ -64,6 +64,17 @@ json::object DescribeSharedLinkRecord(const pb::SharedLinkRecord& link) {
   return description;
 }
 
+json::array DescribePlannedSwitches(const pb::Reservation& reservation) {
+  json::array switches;
+  const auto& offset_deltas = reservation.send_schedule().prefix_offset_deltas();
+  for (const pb::Splice& splice : reservation.splices()) {
+    if (offset_deltas.empty() || splice.stream_offset() <= offset_deltas[0]) continue;
+    switches.push_back(
+        {{"position_s", ToSeconds(Duration(splice.time_us()))}, {"rendition", splice.rendition()}});
+  }
+  return switches;
+}
+
 }  // namespace
 
 void EventFormatter::HandleBatch(const pb::LogBatch& batch) {
@@ -99,7 +110,7 @@ json::object EventFormatter::DescribeReservation(const pb::Reservation& reservat
     if (path.has_backup_relay()) description["backup_relay"] = GetNodeName(path.backup_relay());
     if (path.has_backup_origin()) description["backup_origin"] = GetNodeName(path.backup_origin());
     description["relay_buffer_bytes"] = reservation.relay_buffer_bytes();
-    description["floor_bps"] = reservation.send_floor_bps();
+    description["floor_bps"] = std::max(reservation.send_floor_bps(), reservation.max_floor_bps());
     description["cached"] = reservation.cache_fill_id() != 0;
   }
   if (reservation.splices().empty()) return description;
@@ -108,6 +119,9 @@ json::object EventFormatter::DescribeReservation(const pb::Reservation& reservat
   description["first_frame_index"] = splice.frame_index();
   description["position_s"] = ToSeconds(Duration(splice.time_us()));
   const auto title = titles_.FindByVersion(reservation.request().title_version());
+  if (json::array switches = DescribePlannedSwitches(reservation); !switches.empty()) {
+    description["planned_switches"] = std::move(switches);
+  }
   if (reservation.has_send_schedule()) {
     description["send_schedule"] =
         DescribeSchedule(reservation.send_schedule(), title.get(), splice.rendition());
@@ -127,6 +141,9 @@ json::object EventFormatter::DescribeRecord(const pb::LogRecord& record) const {
     if (!record.stream().resource().empty()) fields["resource"] = record.stream().resource();
     if (!record.stream().plan_option().empty()) {
       fields["plan_option"] = record.stream().plan_option();
+    }
+    if (const StreamId id = record.stream().replaced_stream_id()) {
+      fields["replaces_stream"] = FormatStreamId(id);
     }
     // A string, because JavaScript's numbers have too few digits.
     fields["generation"] = std::to_string(record.stream().generation());
