@@ -51,7 +51,7 @@ void AddImplicitLinks(TestNetwork& network) {
 // The arguments are the number of regions, each with 30 relays, 4 origins and 20,000 streams, and
 // whether every stream also crosses two shared links.
 void AdmitAndRelease(benchmark::State& state) {
-  const auto region_count = static_cast<NodeIndex>(state.range(0));
+  const auto region_count = static_cast<NodeIndex>(16);
   TestNetwork network(
       {kConfig, 4 * region_count, 30 * region_count, region_count, 25_Gbps, 4_Gbps, 4_Gbps, 4_GiB},
       GetCatalog());
@@ -113,6 +113,42 @@ void ClearCapacityDrop(benchmark::State& state) {
   state.counters["kept_quality"] = quality_sum / static_cast<double>(network.last_id);
 }
 BENCHMARK(ClearCapacityDrop)->Iterations(1)->Unit(benchmark::kMillisecond);
+
+// The uplink of one of four sites loses 40% under 200,000 streams. The ledger time advances by the
+// planner's CPU time and by a round trip for each batch.
+void ClearSiteDrop(benchmark::State& state) {
+  TestNetwork network({kConfig, 40, 300, 10, 16_Gbps, 4_Gbps, 4_Gbps, 4_GiB}, GetCatalog());
+  std::array<std::vector<NodeIndex>, 4> sites;
+  for (NodeIndex origin = 0; origin < 40; ++origin) sites[origin % 4].push_back(origin);
+  for (const auto& origins : sites) network.AddSharedLink(160_Gbps, origins);
+  pb::StreamPlan plan;
+  int64_t stream_count = 0;
+  for (int i = 0; i < 200'000; ++i) {
+    network.now += 500us;
+    stream_count += Play(network, plan) ? 1 : 0;
+  }
+  const ResourceId uplink = ResourceId::ForSharedLink(0);
+  const auto get_peak_load = [&] { return network.planner.GetPeakLoad(uplink, network.now); };
+  const Rate limit = get_peak_load() * 6 / 10;
+  network.SetLimit(uplink, limit);
+  const LedgerTime drop_time = network.now;
+  Duration max_batch_time{};
+  for (auto _ : state) {
+    while (get_peak_load() > limit && network.now < drop_time + 1min) {
+      const Instant start_time = ReadClock();
+      network.RunBackgroundChanges();
+      const Duration batch_time = ReadClock() - start_time;
+      max_batch_time = std::max(max_batch_time, batch_time);
+      network.now += batch_time + 10ms;
+    }
+  }
+  state.counters["stream_count"] = static_cast<double>(stream_count);
+  state.counters["clearing_s"] = ToSeconds(network.now - drop_time);
+  state.counters["max_batch_s"] = ToSeconds(max_batch_time);
+  for (const StreamChange& change : network.history)
+    ++state.counters[std::string(change.plan_option)].value;
+}
+BENCHMARK(ClearSiteDrop)->Iterations(1)->Unit(benchmark::kMillisecond);
 
 }  // namespace
 }  // namespace wavelength

@@ -240,6 +240,24 @@ TEST_P(RenegotiationTest, ClearsALargeLinkInEqualBatchesAndRemovesLittleQuality)
   EXPECT_LE(1 - sum_mean_rates() / former_rate, 1.1 * 0.4);
 }
 
+TEST(LargeDropTest, BoundsTheBatchesOfSeveralLinksAndOfALateRound) {
+  TestNetwork network({.admission = {.max_cache_fraction = 0}, .origin_egress = 4_Gbps});
+  for (int index = 0; index < 2700; ++index) {
+    network.PlayTitle(index % network.titles.size(), network.MakeRequest(0s, 1_MiB));
+    network.now += 2ms;
+  }
+  network.RunFor(5s);
+  for (NodeIndex origin = 0; origin < 3; ++origin) {
+    network.SetLimit({origin}, network.planner.GetPeakLoad({origin}, network.now) * 6 / 10);
+  }
+  for (const Duration delay : {0s, 1s}) {
+    network.now += delay;
+    const size_t count = network.planner.SelectStreamsToReplan(network.now).size();
+    EXPECT_GT(count, 900);
+    EXPECT_LT(count, 1100);
+  }
+}
+
 TEST_P(RenegotiationTest, ClearsASecondDropThatFollowsTheFirstBatchAtOnce) {
   TestNetwork network({.admission = MakeConfig(), .origin_count = 1, .origin_egress = kLinkRate});
   network.SaturateLinks();

@@ -18,9 +18,12 @@ constexpr double kDeepDropFactor = 1.1;
 // The selected streams could release this multiple of the overcommitment, or fill one batch.
 constexpr int64_t kSelectionFactor = 3;
 
-// A batch of this size takes about 10 ms to plan.
+// A batch of this size takes 10 to 60 ms to plan.
 constexpr size_t kMaxBatchSize = 512;
-// If batches are slow, for example because relays are distant, the rest of the round is one batch.
+// Of all links' batches together. The leader appends nothing while it plans them, so this takes a
+// fifth of the 600 ms after which its standby would take over.
+constexpr size_t kMaxSelectedCount = 1024;
+// If batches are slow, for example because relays are distant, they then grow to that size.
 constexpr Duration kMaxRoundDuration = 600ms;
 
 // Returns enough of `streams` to clear `link`, in a random order, so that each batch can remove an
@@ -58,6 +61,8 @@ std::vector<StreamId> SelectCandidates(Ledger& ledger, Random& random, ResourceI
 
 void Renegotiator::SelectStreams(std::vector<StreamId>& ids) {
   const LedgerTime now = ledger_.now();
+  std::vector<Round*> rounds;
+  size_t total_size = 0;
   for (LedgerResource* resource : ledger_.links()) {
     const ResourceId link = resource->id;
     const bool is_down = !link.is_shared_link() &&
@@ -78,7 +83,17 @@ void Renegotiator::SelectStreams(std::vector<StreamId>& ids) {
     if (round.remaining_ids.empty() && now >= round.start_time + kRoundInterval) {
       round = StartRound(link, overcommitment);
     }
-    TakeBatch(round, ids);
+    round.batch_size = ChooseBatchSize(round);
+    total_size += round.batch_size;
+    rounds.push_back(&round);
+  }
+  for (Round* round : rounds) {
+    if (total_size > kMaxSelectedCount) {
+      round->batch_size = (round->batch_size * kMaxSelectedCount + total_size - 1) / total_size;
+    }
+    const std::span batch = std::span(round->remaining_ids).last(round->batch_size);
+    ids.insert(ids.end(), batch.begin(), batch.end());
+    round->remaining_ids.resize(round->remaining_ids.size() - round->batch_size);
   }
 }
 
@@ -118,14 +133,11 @@ Renegotiator::Round Renegotiator::StartRound(ResourceId link,
   return round;
 }
 
-void Renegotiator::TakeBatch(Round& round, std::vector<StreamId>& ids) const {
+size_t Renegotiator::ChooseBatchSize(const Round& round) const {
   const size_t count = round.remaining_ids.size();
   const bool is_late = ledger_.now() >= round.start_time + kMaxRoundDuration;
-  const size_t batch_count = (count + kMaxBatchSize - 1) / kMaxBatchSize;
-  round.batch_size = is_late || count == 0 ? count : count / batch_count;
-  const std::span batch = std::span(round.remaining_ids).last(round.batch_size);
-  ids.insert(ids.end(), batch.begin(), batch.end());
-  round.remaining_ids.resize(count - round.batch_size);
+  const size_t max_size = is_late ? kMaxSelectedCount : kMaxBatchSize;
+  return count == 0 ? 0 : count / ((count + max_size - 1) / max_size);
 }
 
 void Renegotiator::ClearIdleLinks(std::vector<StreamChange>& changes) {

@@ -14,7 +14,7 @@ class Renegotiator {
   Renegotiator(Ledger& ledger, StreamTable& streams, StreamPlacer& placer, Random& random)
       : ledger_(ledger), streams_(streams), placer_(placer), random_(random) {}
 
-  // Appends the next batch of streams of each overcommitted link.
+  // Appends the next batch of streams of each overcommitted link. Their total size is bounded.
   void SelectStreams(std::vector<StreamId>& ids);
   // Removes that batch's share of each overcommitment, as far as its streams can. The changes of
   // paused streams, which are not among `streams`, are appended to `other_changes`.
@@ -47,7 +47,7 @@ class Renegotiator {
   };
 
   Round StartRound(ResourceId link, const Overcommitment& overcommitment);
-  void TakeBatch(Round& round, std::vector<StreamId>& ids) const;
+  size_t ChooseBatchSize(const Round& round) const;
 
   Ledger& ledger_;
   StreamTable& streams_;
