@@ -18,6 +18,7 @@ struct SimulateArguments {
   std::optional<FaultProfile> profile;
   std::optional<NetworkProfile> network;
   std::optional<double> hls_fraction;
+  double max_steal_fraction = 0;
   bool prints_trace = false;
   bool prints_json = false;
   SeedSweep sweep{.thread_count = std::thread::hardware_concurrency()};
@@ -55,6 +56,7 @@ Status ExecuteSimulate(const SimulateArguments& arguments) {
       plan.scenario.load->hls_fraction = *arguments.hls_fraction;
     }
     if (!scenario) return plan;
+    plan.max_steal_fraction = arguments.max_steal_fraction;
     plan.scenario.seed = seed;
     plan.scenario.network = arguments.network.value_or(scenario->network);
     return plan;
@@ -106,6 +108,11 @@ CommandAction ConfigureSimulate(CLI::App& command) {
       .add_option("--hls-fraction", arguments->hls_fraction,
                   "Set load.hls_fraction in every scenario")
       ->check(CLI::Range(0.0, 1.0));
+  command
+      .add_option("--max-steal", arguments->max_steal_fraction,
+                  "Each node loses up to this fraction of its CPU time to its hypervisor")
+      ->check(CLI::Range(0.0, 0.9))
+      ->needs(scenario);
   command.add_option("--threads", arguments->sweep.thread_count, "Seeds that run in parallel")
       ->check(CLI::Range(1, 1024));
   CLI::Option* trace = command

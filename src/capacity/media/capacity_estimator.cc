@@ -173,7 +173,7 @@ Rate CapacityEstimator::FindProvenRate(Instant time) const {
 
 void CapacityEstimator::ExpireProofs(Instant now) {
   while (!proofs_.empty() && proofs_.front().time <= now) proofs_.pop_front();
-  const Rate proven = std::min(FindProvenRate(now), GetUsableLimit());
+  const Rate proven = GetProvenRate(now);
   const Rate stable = proven.ScaleBy(1 - kProofScatterFraction);
   const Rate rate = proven == GetUsableLimit() ? proven : std::clamp(target_, stable, proven);
   const Rate needed_rate = std::min(sufficient_rate_, rate);

@@ -53,6 +53,8 @@ class CapacityEstimator {
   Rate GetPacingRate(Instant now) const;
   pb::LinkCapacity GetCapacity() const;
 
+  // The best of the valid proofs, which is at least measured().
+  Rate GetProvenRate(Instant now) const { return std::min(FindProvenRate(now), GetUsableLimit()); }
   Rate measured() const { return measured_; }
   Rate limit() const { return limit_; }
   Rate max_rate() const { return max_rate_; }

@@ -1,6 +1,6 @@
 #pragma once
 
-#include <queue>
+#include <algorithm>
 #include <tuple>
 #include <vector>
 
@@ -16,15 +16,17 @@ class DeadlineQueue {
   size_t size() const { return heap_.size(); }
 
   // Instant::max() if the queue is empty.
-  Instant GetEarliestDeadline() const { return empty() ? Instant::max() : heap_.top().deadline; }
+  Instant GetEarliestDeadline() const { return empty() ? Instant::max() : heap_.front().deadline; }
 
   void Push(Instant deadline, Value value) {
-    heap_.push({deadline, push_count_++, std::move(value)});
+    heap_.push_back({deadline, push_count_++, std::move(value)});
+    std::push_heap(heap_.begin(), heap_.end());
   }
 
   Value Pop() {
-    Value value = heap_.top().value;
-    heap_.pop();
+    std::pop_heap(heap_.begin(), heap_.end());
+    Value value = std::move(heap_.back().value);
+    heap_.pop_back();
     return value;
   }
 
@@ -39,7 +41,7 @@ class DeadlineQueue {
     }
   };
 
-  std::priority_queue<Entry> heap_;
+  std::vector<Entry> heap_;
   uint64_t push_count_ = 0;
 };
 

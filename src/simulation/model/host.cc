@@ -26,13 +26,13 @@ void SimulatedHost::Start(Duration clock_offset) {
 
 void SimulatedHost::Kill() {
   ++kill_count_;
-  is_paused_ = false;
+  is_paused_ = is_descheduled_ = false;
   pending_actions_.clear();
   program_.reset();
 }
 
 void SimulatedHost::Resume() {
-  is_paused_ = false;
+  is_paused_ = is_descheduled_ = false;
   for (const VirtualClock::Action& action : std::exchange(pending_actions_, {})) Run(action);
 }
 

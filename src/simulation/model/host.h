@@ -40,6 +40,8 @@ class SimulatedHost {
   void Kill();
   // The host still accepts connections while its program is paused.
   void Pause() { is_paused_ = true; }
+  // The hypervisor stops the whole host until Resume, so its kernel notes no arrival times either.
+  void Deschedule() { is_paused_ = is_descheduled_ = true; }
   void Resume();
 
   // Runs `action` and then HostProgram::Flush, unless the current program is killed first.
@@ -51,6 +53,7 @@ class SimulatedHost {
   const std::string& group() const { return group_; }
   HostProgram* program() const { return program_.get(); }  // Null after Kill.
   bool is_paused() const { return is_paused_; }
+  bool is_descheduled() const { return is_descheduled_; }
 
   SimulatedLink egress;
   SimulatedLink ingress;
@@ -66,6 +69,7 @@ class SimulatedHost {
   Duration clock_offset_{};
   uint32_t kill_count_ = 0;
   bool is_paused_ = false;
+  bool is_descheduled_ = false;
   Duration flush_time_ = Duration::max();
   std::deque<VirtualClock::Action> pending_actions_;
   std::unique_ptr<HostProgram> program_;

@@ -39,7 +39,7 @@ SimulatedLink& SimulatedCapacityDriver::GetLink(LinkDirection direction) {
 }
 
 const Route& SimulatedCapacityDriver::GetRoute(SimulatedHost& peer) {
-  const auto [entry, is_new] = routes_.try_emplace(peer.name());
+  const auto [entry, is_new] = routes_.try_emplace(&peer);
   if (is_new) entry->second = world_.topology.FindRoute(host_, peer);
   return entry->second;
 }
@@ -92,16 +92,25 @@ void SimulatedCapacityDriver::SendDatagram(SimulatedHost& peer, const TimestampM
     if (!link->is_sender_limited)
       delay += std::min(link->GetBacklogDelay(world_.clock.now()), kShaperQueueDelay);
   }
-  world_.clock.ScheduleAfter(delay, [&peer, &sender = host_, message] {
-    // The kernel of a paused process still notes the time.
-    peer.Run([&peer, &sender, message, arrival_time = peer.ReadLocalClock()] {
-      SimulatedCapacityDriver& driver =
-          dynamic_cast<DataNodeProcess&>(*peer.program()).capacity_driver();
-      if (message.is_reply) return driver.core_.HandleReply(message, arrival_time);
-      driver.SendDatagram(sender,
-                          driver.core_.MakeReply(message, arrival_time, peer.ReadLocalClock()));
-    });
-  });
+  world_.clock.ScheduleAfter(
+      delay, [&peer, &sender = host_, message] { DeliverDatagram(sender, peer, message); });
+}
+
+// A datagram needs no Flush of its receiver, which would double the cost of a simulation.
+void SimulatedCapacityDriver::DeliverDatagram(SimulatedHost& sender, SimulatedHost& receiver,
+                                              const TimestampMessage& message) {
+  if (receiver.program() == nullptr) return;
+  // The kernel of a paused process still notes the time.
+  const std::optional<Instant> kernel_time =
+      receiver.is_descheduled() ? std::nullopt : std::optional(receiver.ReadLocalClock());
+  const auto handle_datagram = [&sender, &receiver, message, kernel_time] {
+    SimulatedCapacityDriver& driver =
+        dynamic_cast<DataNodeProcess&>(*receiver.program()).capacity_driver();
+    const Instant now = receiver.ReadLocalClock();
+    if (message.is_reply) return driver.core_.HandleReply(message, kernel_time.value_or(now));
+    driver.SendDatagram(sender, driver.core_.MakeReply(message, kernel_time.value_or(now), now));
+  };
+  receiver.is_paused() ? receiver.Run(handle_datagram) : handle_datagram();
 }
 
 void SimulatedCapacityDriver::ReportPaths(const pb::PathReport& report) {

@@ -2,6 +2,7 @@
 
 #include <functional>
 #include <map>
+#include <unordered_map>
 
 #include "node/core/capacity/capacity_core.h"
 #include "node/core/controller_session.h"
@@ -37,6 +38,8 @@ class SimulatedCapacityDriver final : private CapacityEffects {
   SimulatedLink& GetLink(LinkDirection direction);
   const Route& GetRoute(SimulatedHost& peer);
   void SendDatagram(SimulatedHost& peer, const TimestampMessage& message);
+  static void DeliverDatagram(SimulatedHost& sender, SimulatedHost& receiver,
+                              const TimestampMessage& message);
 
   SimulatedWorld& world_;
   SimulatedHost& host_;
@@ -44,7 +47,7 @@ class SimulatedCapacityDriver final : private CapacityEffects {
   const bool is_origin_;
   std::map<uint32_t, pb::PeerList> peers_by_shard_;
   std::map<std::string, Region> regions_;  // Of an origin.
-  std::map<std::string, Route> routes_;    // By peer.
+  std::unordered_map<const SimulatedHost*, Route> routes_;  // By peer.
   CapacityCore core_;
 };
 

@@ -53,8 +53,10 @@ std::optional<LinkBudget> SharedLinkEntry::ComputeBudget() const {
     capacity.set_measured_bps(cap->count());
     capacity.set_limit_bps(cap->count());
   }
+  // Each shard chooses its own measured rate below the same proof, which only their sum must fit.
+  const Rate other_load = std::max(other_shards_load - proof_margin, Rate());
   const auto compute_budget = [&](uint32_t share_ppm) {
-    return ComputeLinkBudget(capacity, cap, share_ppm, other_shards_load, /*max_queue_delay=*/0us);
+    return ComputeLinkBudget(capacity, cap, share_ppm, other_load, /*max_queue_delay=*/0us);
   };
   // Only the shard's own share takes new load.
   const LinkBudget own_budget = compute_budget(record.share_ppm());
@@ -110,6 +112,12 @@ void SharedLinkTable::SetOtherShardsLoad(SharedLinkIndex index, Rate load, Rate 
   if (std::exchange(link.other_shards_load, load) != load || link.record.awaits_share()) {
     UpdatePlanner(index, now);
   }
+}
+
+void SharedLinkTable::SetProofMargin(SharedLinkIndex index, Rate margin, LedgerTime now) {
+  SharedLinkEntry& link = links_[index];
+  if (std::exchange(link.proof_margin, margin) != margin && link.other_shards_load > Rate())
+    UpdatePlanner(index, now);
 }
 
 std::optional<SharedLinkIndex> SharedLinkTable::FindLink(std::string_view name) const {

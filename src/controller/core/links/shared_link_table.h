@@ -18,6 +18,7 @@ struct SharedLinkEntry {
   std::optional<LedgerTime> drop_time;  // When its limit last fell.
   Rate other_shards_load;               // See ComputeLinkBudget.
   Rate other_shards_peak_load;          // What their streams have reserved.
+  Rate proof_margin;                    // By which the best recent proof exceeds `measured`.
   bool is_enforced = false;             // The planner has its budget.
   Rate demand;  // Of this shard. Only a leader that measures the link knows it.
   Rate used;    // The media goodput of all shards. Only a leader that measures the link knows it.
@@ -52,6 +53,7 @@ class SharedLinkTable {
   // Also applies to a link that gets `name` later.
   void SetCap(const std::string& name, std::optional<Rate> cap, LedgerTime now);
   void SetOtherShardsLoad(SharedLinkIndex index, Rate load, Rate peak_load, LedgerTime now);
+  void SetProofMargin(SharedLinkIndex index, Rate margin, LedgerTime now);
   void SetDemand(SharedLinkIndex index, Rate rate) { links_[index].demand = rate; }
   void SetUsedRate(SharedLinkIndex index, Rate rate) { links_[index].used = rate; }
 
