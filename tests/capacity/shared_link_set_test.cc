@@ -82,6 +82,22 @@ TEST_F(SharedLinkSetTest, ADownlinkBehindAFullBackboneIsLimitedByItsOwnQueue) {
   EXPECT_NEAR(GetEstimator(kBackbone).limit() / 1000_Mbps, 1, 0.001);
 }
 
+TEST_F(SharedLinkSetTest, PathsWithSparseTimestampsStillShowThatTheBackboneHasNoQueue) {
+  for (int round = 0; round < 10; ++round) {
+    RunFor(kSlotTime, {{{400_Mbps, 40ms}, {100_Mbps}}});
+    RunFor(3 * kSlotTime, {{{400_Mbps, 40ms}, {100_Mbps, /*queue_delay=*/-1us}}});
+    ASSERT_FALSE(GetEstimator(kBackbone).is_measuring_drop());
+  }
+  EXPECT_NEAR(GetEstimator(kFirstDownlink).limit() / 800_Mbps, 1, 0.001);
+}
+
+TEST_F(SharedLinkSetTest, TheQueuesOfFullDownlinksDoNotLimitTheBackbone) {
+  RunFor(1s, {{{400_Mbps, 40ms}, {100_Mbps}}});
+  RunFor(200ms, {{{400_Mbps, 40ms}, {500_Mbps}}});
+  RunFor(1s, {{{400_Mbps, 40ms}, {500_Mbps, 40ms}}});
+  EXPECT_FALSE(links_.HasLimit(kBackbone));
+}
+
 TEST_F(SharedLinkSetTest, SlotsThatLackARunningOriginSetNoLimit) {
   RunFor(1s, {{{400_Mbps}, {100_Mbps}}});
   RunFor(500ms, {{{400_Mbps, 40ms}, {100_Mbps, 40ms}}}, /*origin_count=*/1);

@@ -137,8 +137,11 @@ void CapacityEstimator::AddSlot(LinkSlot slot) {
   const SlotHistory::Window window = history_.FindBestWindow(kMinProofTime, trusted_rate);
   proofs_.push_back({window.start_time + kProofLifetime, window.rate});
   if (test_proof_) {
+    // A shared link's count scatters by more than the first test's margin, so a queue fails that.
+    const bool is_first_test = kind_ != LinkKind::kNode && !recovery_.has_passed_test();
+    const Rate trusted_test_rate = is_first_test ? max_rate_ : trusted_rate;
     test_proof_ =
-        std::max(*test_proof_, history_.FindBestWindow(kMinTestProofTime, trusted_rate).rate);
+        std::max(*test_proof_, history_.FindBestWindow(kMinTestProofTime, trusted_test_rate).rate);
   } else if (window.rate >= std::min(offer_target_, sufficient_rate_) &&
              window.start_time >= offer_.start_time - kSlotTime) {
     offer_.end_time = std::min(offer_.end_time, now);

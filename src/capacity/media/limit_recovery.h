@@ -18,6 +18,7 @@ class LimitRecovery {
   std::optional<Rate> StartTest(Rate limit, Instant now);
   // `proven_rate` is the best of the test. Returns the new limit.
   Rate EndTest(Rate limit, Rate proven_rate, Instant now);
+  bool has_passed_test() const { return first_pass_time_.has_value(); }
 
  private:
   Rate max_rate_;

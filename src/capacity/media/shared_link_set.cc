@@ -15,6 +15,9 @@ constexpr Duration kMaxReportDelay = 100ms;
 // The bytes of an origin that has been silent for this long are no longer expected, so that a
 // failed origin delays the detection of a drop by less than P3 allows for a failure.
 constexpr Duration kReportTimeout = 600ms;
+// Among many origins, some report is late in every measurement. This few lower the rate of a slot
+// by less than its counting error.
+constexpr int kOriginsPerMissingReport = 8;
 // Slot numbers that differ by more than this come from another ledger time.
 constexpr int64_t kMaxSlotDistance = 10s / kSlotTime;
 // The longest step interval is four cycles, so their mean includes every stream.
@@ -22,6 +25,9 @@ constexpr int kMediaAveragingSlotCount = 4 * kSlotsPerCycle;
 // A link counts as full within the three slots in which its queue raises the suspicion of another.
 constexpr int kRecentSlotCount = 2;
 constexpr double kMinFullFraction = 0.85;
+// A path's last timestamp stands for this many slots, in which a growing queue or a loss can leave
+// it without a new one. Otherwise a link would show the queue of only some of its paths.
+constexpr int kMaxTimestampAge = 4;
 // A batch that must prove the whole limit exceeds it by the unevenness of its relays' steps. Any
 // other stays that far below the limit, and so causes no queue.
 constexpr double kBatchUnevenness = 0.1;
@@ -31,7 +37,8 @@ constexpr double kBatchUnevenness = 0.1;
 SharedLinkSet::SharedLinkSet(const NetworkLayout& layout)
     : layout_(layout),
       report_times_(layout.origins.size(), Instant::min()),
-      media_rates_(layout.origins.size(), layout.regions.size()) {}
+      media_rates_(layout.origins.size(), layout.regions.size()),
+      queues_(layout.origins.size(), layout.regions.size()) {}
 
 size_t SharedLinkSet::AddLink(const PathSet& paths, std::optional<Rate> configured_rate) {
   const Rate max_rate = configured_rate.value_or(layout_.ComputeMaxRate(paths));
@@ -111,68 +118,72 @@ void SharedLinkSet::Advance(Instant now) {
   for (Link& link : links_) link.estimator.ExpireProofs(now);
 }
 
-LinkSlot SharedLinkSet::SumPaths(const Link& link, const PendingSlot& slot,
-                                 const PathGrid<Duration>& full_delays) const {
-  LinkSlot sum{.end_time = slot.end_time, .duration = kSlotTime};
-  link.paths.VisitPaths([&](PathIndex path) {
-    const PathSlot& entry = slot.paths[path];
-    sum.delivered += entry.media + entry.padding;
-    std::optional<Duration> delay = entry.queue_delay;
-    // The queue of another link that is full says nothing of this one.
-    const Duration known_delay = full_delays[path] - link.full_delay;
-    if (known_delay > 0us && delay >= kMinQueueDelay) {
-      delay = SubtractKnownDelay(*delay, known_delay);
-      if (delay < kSlotTime / 2) delay.reset();
-    }
-    // Without an origin's bytes, the sum is only a lower bound, and so must not become a limit.
-    if (!slot.has_report[path.origin] && IsReporting(path.origin, slot.end_time)) delay = 0us;
-    if (delay) sum.queue_delay = std::min(*delay, sum.queue_delay.value_or(*delay));
-  });
-  return sum;
+bool SharedLinkSet::IsFull(const Link& link) {
+  return link.recent_rate >= link.estimator.limit().ScaleBy(kMinFullFraction);
 }
 
-void SharedLinkSet::EvaluateSlot(PendingSlot& slot) {
+std::optional<Duration> SharedLinkSet::AttributeQueue(Link& link) {
+  const bool is_full = IsFull(link);
+  Duration delay = Duration::max();
+  Duration explained_delay{};
+  bool has_new_timestamp = false;
+  bool has_path_without_full_link = false;
+  link.paths.VisitPaths([&](PathIndex path) {
+    PathQueue& queue = queues_[path];
+    queue.full_link_count -= is_full ? 1 : 0;
+    if (queue.age > kMaxTimestampAge) return;
+    has_new_timestamp |= queue.age == 0;
+    has_path_without_full_link |= queue.full_link_count == 0;
+    if (queue.delay - queue.explained_delay >= delay) return;
+    delay = queue.delay - queue.explained_delay;
+    explained_delay = queue.explained_delay;
+  });
+  if (delay == Duration::max()) return std::nullopt;
+  // Narrower links that deliver their limits have the queue. A drop of this one would end that.
+  if (!is_full && !has_path_without_full_link) return 0us;
+  // Timestamps of different paths cross a wider link at different times, so they can differ by half
+  // of its queue. One slot within that margin does not show that this link's queue has ended.
+  const bool is_explained = explained_delay >= kMinQueueDelay && delay <= explained_delay / 2;
+  if (std::exchange(link.was_explained, is_explained) && is_explained) return 0us;
+  if (is_explained) return std::nullopt;
+  link.paths.VisitPaths([&](PathIndex path) { queues_[path].explained_delay += delay; });
+  return has_new_timestamp ? std::optional(delay) : std::nullopt;
+}
+
+void SharedLinkSet::EvaluateSlot(const PendingSlot& slot) {
   media_rates_.all_paths().VisitPaths([&](PathIndex path) {
     Rate& rate = media_rates_[path];
     rate += (slot.paths[path].media / kSlotTime - rate) / kMediaAveragingSlotCount;
+    const std::optional<Duration> delay = slot.paths[path].queue_delay;
+    PathQueue& queue = queues_[path];
+    queue = {delay.value_or(queue.delay), delay ? 0 : std::min(queue.age, kMaxTimestampAge) + 1};
   });
-  PathGrid<Duration> full_delays(layout_.origins.size(), layout_.regions.size());
   for (const Link& link : links_) {
-    link.paths.VisitPaths([&](PathIndex path) { full_delays[path] += link.full_delay; });
+    if (IsFull(link))
+      link.paths.VisitPaths([&](PathIndex path) { ++queues_[path].full_link_count; });
   }
-  std::vector<const PathSet*> measured_paths;  // Of the links whose drops are being measured.
   for (const size_t index : widest_first_) {
     Link& link = links_[index];
-    LinkSlot sum = SumPaths(link, slot, full_delays);
-    // The drop of a link that contains this one would delay its paths too.
-    const bool is_contained = std::ranges::any_of(measured_paths, [&](const PathSet* paths) {
-      return std::ranges::includes(paths->origins, link.paths.origins) &&
-             std::ranges::includes(paths->destinations, link.paths.destinations);
+    LinkSlot sum{
+        .end_time = slot.end_time, .duration = kSlotTime, .queue_delay = AttributeQueue(link)};
+    link.paths.VisitPaths([&](PathIndex path) {
+      sum.delivered += slot.paths[path].media + slot.paths[path].padding;
     });
-    if (is_contained && sum.queue_delay >= kMinQueueDelay) sum.queue_delay.reset();
+    // Without an origin's bytes, the sum is only a lower bound, and so must not become a limit.
+    const auto missing_count = std::ranges::count_if(link.paths.origins, [&](size_t origin) {
+      return !slot.has_report[origin] && IsReporting(origin, slot.end_time);
+    });
+    if (missing_count * kOriginsPerMissingReport > std::ssize(link.paths.origins))
+      sum.queue_delay = 0us;
     CapacityEstimator& estimator = link.estimator;
     estimator.AddSlot(sum);
-    if (estimator.is_measuring_drop()) measured_paths.push_back(&link.paths);
+    link.recent_rate += (sum.delivered / kSlotTime - link.recent_rate) / kRecentSlotCount;
     spdlog::trace(
         "link {} slot: time_us {} delivered {} delay_us {} target_bps {} measured_bps {} "
         "limit_bps {} measuring {:d}",
         index, sum.end_time.time_since_epoch().count(), sum.delivered.count(),
         sum.queue_delay.value_or(-1us).count(), estimator.target().count(),
         estimator.measured().count(), estimator.limit().count(), estimator.is_measuring_drop());
-    link.recent_rate += (sum.delivered / kSlotTime - link.recent_rate) / kRecentSlotCount;
-    const Duration queue_delay = sum.queue_delay.value_or(link.full_delay);
-    const bool is_full = queue_delay >= kMinQueueDelay &&
-                         link.recent_rate >= estimator.limit().ScaleBy(kMinFullFraction);
-    const bool was_full = std::exchange(link.full_delay, is_full ? queue_delay : 0us) > 0us;
-
-    // The narrower links get only the delay that this one does not explain.
-    if (sum.queue_delay) link.lasting_delay.AddSlot(*sum.queue_delay);
-    const Duration known_delay = was_full ? 0us : link.lasting_delay.GetDelay();
-    if (known_delay < kMinQueueDelay) continue;
-    link.paths.VisitPaths([&](PathIndex path) {
-      std::optional<Duration>& delay = slot.paths[path].queue_delay;
-      if (delay) delay = SubtractKnownDelay(*delay, known_delay);
-    });
   }
 }
 

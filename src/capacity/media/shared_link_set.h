@@ -1,11 +1,11 @@
 #pragma once
 
+#include <climits>
 #include <map>
 #include <optional>
 #include <vector>
 
 #include "capacity/media/capacity_estimator.h"
-#include "capacity/media/lasting_delay.h"
 #include "capacity/paths/network_layout.h"
 
 namespace wavelength {
@@ -44,15 +44,22 @@ class SharedLinkSet {
     PathSet paths;
     bool is_declared = false;
     CapacityEstimator estimator;
-    LastingDelay lasting_delay;
-    Rate recent_rate;       // The mean of the last few slots.
-    Duration full_delay{};  // Its queue in the last slot, if it delivered about its limit.
+    Rate recent_rate;            // The mean of the last few slots.
+    bool was_explained = false;  // In the last slot, the queues of wider links explained its delay.
   };
 
   struct PathSlot {
     Bytes media;
     Bytes padding;
     std::optional<Duration> queue_delay;
+  };
+
+  struct PathQueue {
+    Duration delay{};
+    int age = INT_MAX;  // In slots.
+    // Of the slot that is being evaluated.
+    Duration explained_delay{};
+    int full_link_count = 0;  // Of the full links on the path that have yet to be evaluated.
   };
 
   struct PendingSlot {
@@ -63,10 +70,10 @@ class SharedLinkSet {
   };
 
   bool IsReporting(size_t origin, Instant now) const;
-  void EvaluateSlot(PendingSlot& slot);
-  // `full_delays` has the sum of the full_delay of the links on each path.
-  LinkSlot SumPaths(const Link& link, const PendingSlot& slot,
-                    const PathGrid<Duration>& full_delays) const;
+  static bool IsFull(const Link& link);
+  void EvaluateSlot(const PendingSlot& slot);
+  // Returns the queue of `link`, and counts it as explained for the narrower links.
+  std::optional<Duration> AttributeQueue(Link& link);
 
   const NetworkLayout& layout_;
   std::vector<Link> links_;
@@ -76,6 +83,7 @@ class SharedLinkSet {
   int64_t next_slot_ = 0;
   Instant slot_end_time_;  // Of the last evaluated slot, on this node's clock.
   PathGrid<Rate> media_rates_;
+  PathGrid<PathQueue> queues_;
 };
 
 }  // namespace wavelength

@@ -46,7 +46,7 @@ class SimulatedCapacityDriver final : private CapacityEffects {
   ControllerSession& session_;
   const bool is_origin_;
   std::map<uint32_t, pb::PeerList> peers_by_shard_;
-  std::map<std::string, Region> regions_;  // Of an origin.
+  std::map<std::string, Region> regions_;                   // Of an origin.
   std::unordered_map<const SimulatedHost*, Route> routes_;  // By peer.
   CapacityCore core_;
 };
