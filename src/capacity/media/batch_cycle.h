@@ -18,6 +18,10 @@ inline constexpr int kSlotsPerCycle = kBatchCycle / kSlotTime;
 // queue that one order of padding can cause.
 inline constexpr Duration kPaddingInterval = 5ms;
 
+// A relay gets no padding while this much waits for its ingress, as when it is the last survivor of
+// an origin's peers. The link stays busy for the two slots until a timestamp shows that queue.
+inline constexpr Duration kMaxPaddingBacklog = 2 * kSlotTime;
+
 // A shorter delay can come from one offloaded packet, which takes 2 ms of a slow link.
 inline constexpr Duration kMinQueueDelay = 3ms;
 

@@ -58,7 +58,8 @@ void SimulatedCapacityDriver::TransferPadding(LinkDirection direction, Bytes siz
   GetLink(direction).TransmitBytes(size, world_.clock.now(), TrafficKind::kPadding);
 }
 
-// Like a ProbePool, this gives no padding to a relay that is far behind the others.
+// Like a ProbePool, this gives no padding to a relay that has a backlog, or is far behind the
+// others.
 void SimulatedCapacityDriver::SendPathPadding(const std::string& name, Bytes size) {
   const auto region = regions_.find(name);
   if (region == regions_.end()) return;
@@ -67,7 +68,8 @@ void SimulatedCapacityDriver::SendPathPadding(const std::string& name, Bytes siz
   Duration min_delay = Duration::max();
   for (SimulatedHost* relay : region->second.relays) {
     if (relay->program() == nullptr || world_.network.IsBlocked(host_, *relay) ||
-        world_.network.IsBlocked(*relay, host_)) {
+        world_.network.IsBlocked(*relay, host_) ||
+        relay->ingress.GetBacklogDelay(time) > kMaxPaddingBacklog) {
       continue;
     }
     min_delay = std::min(min_delay, routes.emplace_back(&GetRoute(*relay))->GetBacklogDelay(time));

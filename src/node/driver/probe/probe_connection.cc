@@ -53,7 +53,8 @@ void ProbeConnection::UpdateStatus(Instant now) {
   if (std::exchange(segment_count_, segment_count) != segment_count || size < outstanding_size_)
     progress_time_ = now;
   outstanding_size_ = size;
-  is_stalled_ = now - progress_time_ > kStallTimeout + statistics.min_round_trip;
+  round_trip_ = statistics.min_round_trip;
+  is_stalled_ = now - progress_time_ > kStallTimeout + round_trip_;
   if (now - progress_time_ > kReconnectTimeout) Close();
 }
 

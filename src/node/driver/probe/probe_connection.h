@@ -28,6 +28,7 @@ class ProbeConnection {
 
   // Ordered and not delivered yet.
   Bytes outstanding_size() const { return outstanding_size_; }
+  Duration round_trip() const { return round_trip_; }  // Without queueing.
   // Whether padding is outstanding, and none has been delivered recently.
   bool is_stalled() const { return is_stalled_; }
   // Whether the peer granted less than the last request.
@@ -50,6 +51,7 @@ class ProbeConnection {
   bool is_throttled_ = false;
 
   Bytes outstanding_size_;
+  Duration round_trip_{};
   bool is_stalled_ = false;
   uint32_t segment_count_ = 0;  // Delivered, as of the last UpdateStatus.
   Instant progress_time_;

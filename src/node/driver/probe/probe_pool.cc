@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "capacity/media/batch_cycle.h"
+
 namespace wavelength {
 namespace {
 
@@ -19,6 +21,7 @@ void ProbePool::SetPeers(const ProbePeers& peers) {
   std::vector<std::shared_ptr<Slot>> former_slots = std::exchange(slots_, {});
   for (const pb::NodeHello& peer : peers) {
     Slot slot{peer.probe_address(), peer.role() == pb::ROLE_ORIGIN, GetMeteredRegion(peer)};
+    if (options_.mode == ProbeMode::kPush) slot.ingress = Rate(peer.configured_ingress_bps());
     const auto former = std::ranges::find_if(former_slots, [&](const auto& other) {
       return other->address == slot.address && other->region == slot.region;
     });
@@ -91,7 +94,10 @@ std::vector<ProbeConnection*> ProbePool::SelectConnections(Bytes size, Instant n
     ProbeConnection* connection = slot->connection;
     if (connection == nullptr) continue;
     connection->UpdateStatus(now);
-    if (connection->is_stalled()) continue;
+    const bool is_backlogged = slot->ingress > Rate() &&
+                               connection->outstanding_size() >
+                                   slot->ingress * (kMaxPaddingBacklog + connection->round_trip());
+    if (connection->is_stalled() || is_backlogged) continue;
     responsive.push_back(connection);
     // No media enters an origin, so padding that is pushed there delays none. Padding that is
     // pulled from an origin takes capacity from the media on the shared links.

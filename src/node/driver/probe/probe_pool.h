@@ -37,6 +37,7 @@ class ProbePool {
     std::string address;
     bool is_origin = false;
     std::string region;  // See ProbeConnection.
+    Rate ingress;        // Of a relay that is sent padding. Otherwise 0.
     bool is_removed = false;
     ProbeConnection* connection = nullptr;  // Owned by KeepConnected. Null while connecting.
   };
