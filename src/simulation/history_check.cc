@@ -25,9 +25,12 @@ std::vector<ViolationKind> ListExcusedKinds(const SimulationPlan& plan) {
   using enum ViolationKind;
   if (plan.has_overlapping_faults)
     return {kStall, kLateFailover, kLateRenegotiation, kLateQueueReply};
+  std::vector<ViolationKind> kinds;
   if (!SupportsTimeBounds(plan.scenario.network))
-    return {kStall, kLateFailover, kLateRenegotiation};
-  return {};
+    kinds = {kStall, kLateFailover, kLateRenegotiation};
+  // The stated wait allows for one failed server, and a poll can meet both a relay and the leader.
+  if (plan.has_correlated_faults) kinds.push_back(kLateQueueReply);
+  return kinds;
 }
 
 Duration GetFailoverTarget(const Scenario& scenario) {
@@ -95,7 +98,7 @@ HistoryReport CheckRecordedHistory(const SimulationPlan& plan, History history,
   for (std::string& description : report.violations.ListDescriptions(ListExcusedKinds(plan))) {
     world.violations.push_back(std::move(description));
   }
-  if ((plan.checks_targets || plan.forbids_suspensions) &&
+  if ((plan.checks_targets || plan.has_correlated_faults) &&
       SupportsTimeBounds(plan.scenario.network) && report.suspended_count > 0) {
     world.ReportViolation(fmt::format("{} streams were suspended", report.suspended_count));
   }

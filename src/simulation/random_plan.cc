@@ -23,7 +23,7 @@ class PlanGenerator {
     using enum FaultProfile;
     const FaultProfile profile = requested_profile.value_or(
         ChooseOption({kNone, kSingle, kSingle, kOverlapping, kOverlapping}));
-    has_correlated_faults_ = profile == kCorrelated;
+    plan_.has_correlated_faults = profile == kCorrelated;
     scenario_.duration = DrawDuration(25, 50);
     plan_.model.parked_stream_retention = 50s;
     scenario_.measurement_window = {0s, scenario_.duration};
@@ -32,8 +32,7 @@ class PlanGenerator {
     plan_.model.network_latency = ChooseOption({100us, 500us, 3000us});
     plan_.model.store_error_probability = profile == kNone ? 0 : ChooseOption({0.0, 0.02});
     plan_.has_overlapping_faults = profile == kOverlapping || profile == kStarvation;
-    plan_.checks_targets = !plan_.has_overlapping_faults && !has_correlated_faults_;
-    plan_.forbids_suspensions = has_correlated_faults_;
+    plan_.checks_targets = !plan_.has_overlapping_faults && !plan_.has_correlated_faults;
     if (profile != kNone) DrawFaults();
     DrawSlowParts();
     scenario_.network =
@@ -74,7 +73,7 @@ class PlanGenerator {
     topology.shard_count = DrawInteger(1, topology.region_count);
     topology.origin_count = DrawInteger(2, 4);
     topology.relay_count = topology.region_count * DrawInteger(2, 4);
-    if (has_correlated_faults_) {
+    if (plan_.has_correlated_faults) {
       DrawGroupedTopology(random_, scenario_);
       viewer_count_ *= 2;  // It has more relays.
     }
@@ -100,7 +99,7 @@ class PlanGenerator {
     topology.site_count = DrawInteger(1, 2);
     cluster_ = DescribeScenarioCluster(scenario_);
     // A group's failure could leave only the nodes behind one shared link.
-    if (has_correlated_faults_) return;
+    if (plan_.has_correlated_faults) return;
     for (int count = ChooseOption({0, 0, 0, 0, 1, 1, 2}); count > 0; --count) DrawSharedLink();
   }
 
@@ -184,7 +183,7 @@ class PlanGenerator {
 
   void DrawFault(Duration time, Duration repair_time) {
     using enum FaultAction;
-    if (has_correlated_faults_) return DrawGroupFailure(random_, time, repair_time, scenario_);
+    if (plan_.has_correlated_faults) return DrawGroupFailure(random_, time, repair_time, scenario_);
     if (random_.DrawBernoulli(0.15)) return DrawOperatorAction(time, repair_time);
     Fault fault{
         time,
@@ -261,7 +260,6 @@ class PlanGenerator {
   SimulationPlan plan_;
   Scenario& scenario_ = plan_.scenario;
   ClusterConfig cluster_;
-  bool has_correlated_faults_ = false;
   int viewer_count_ = 0;
   int bottleneck_index_ = 0;  // Origin egress, relay ingress or relay egress.
 };

@@ -11,8 +11,8 @@ enum class FaultProfile {
   kSingle,       // One fault at a time, with time to recover: every promise must hold.
   kOverlapping,  // Any number at once.
   kStarvation,   // As kOverlapping, and whole roles lack CPU time. Only on request.
-  // As kSingle, but a group of nodes fails at once. The others can carry every stream, so every
-  // promise must hold. Only on request.
+  // As kSingle, but a group of nodes fails at once. The others can carry every stream, so no
+  // stall is excused. Only on request.
   kCorrelated,
 };
 

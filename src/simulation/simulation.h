@@ -37,7 +37,8 @@ struct SimulationPlan {
   bool has_overlapping_faults = false;
   // Also requires what is expected beyond the promises, such as no suspension.
   bool checks_targets = false;
-  bool forbids_suspensions = false;  // The links that remain can carry every floor.
+  // Groups of nodes fail, and the links that remain can carry every floor.
+  bool has_correlated_faults = false;
 };
 
 struct SimulationResult {

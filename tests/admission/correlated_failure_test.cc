@@ -97,6 +97,21 @@ TEST(CorrelatedFailureTest, StreamsWhoseBackupHasFailedTooMakeOthersShedQuality)
   EXPECT_EQ(network.FindStreamsInState(pb::STREAM_ADMITTED).size(), stream_count);
 }
 
+TEST(CorrelatedFailureTest, StreamsLeaveTwoSilentOriginsBeforeThoseAreDown) {
+  TestNetwork network({.admission = kUncached});
+  for (size_t index = 0; index < 12; ++index) network.PlayTitle(index, network.MakeRequest());
+  const auto find_streams_without_origin = [&] {
+    return network.FindStreams([](const StreamSummary& summary) {
+      return summary.path->origin != 2 && summary.path->backup_origin != 2;
+    });
+  };
+  ASSERT_THAT(find_streams_without_origin(), testing::Not(IsEmpty()));
+  network.SetAvailability(0, NodeAvailability::kUnreachable);
+  network.SetAvailability(1, NodeAvailability::kUnreachable);
+  network.RunFor(100ms);
+  EXPECT_THAT(find_streams_without_origin(), IsEmpty());
+}
+
 // Relays 0 and 2 are in region-0, which falls back to region-1.
 class FallbackRegionTest : public testing::Test {
  protected:

@@ -103,6 +103,27 @@ TEST_F(ClientRelayCallTest, AFailoverCallsAControllerPromptlyIfItReachesNoRelay)
   EXPECT_EQ(now - failure_time, 2 * 150ms);
 }
 
+TEST_F(ClientRelayCallTest, AFailoverHedgesAtOnceIfTheBackupHasIgnoredTheSilenceQuery) {
+  StartRelayPlayback();
+  while (GetLastCall().kind != StreamCallKind::kLocate) AdvanceToNextCall();
+  const Instant failure_time = now;
+  if (GetLastRelay() == "https://relay-1") AdvanceToNextCall();
+  EXPECT_NE(GetLastRelay(), "https://relay-1");
+  EXPECT_EQ(now, failure_time);
+}
+
+TEST_F(ClientRelayCallTest, AFailoverGoesToTheRelayThatHasAnsweredTheSilenceQuery) {
+  StartRelayPlayback();
+  AdvanceToNextCall();
+  AdvanceToNextCall();
+  ASSERT_EQ(GetLastCall().kind, StreamCallKind::kHeartbeat);
+  const std::string relay = GetLastRelay();
+  ASSERT_NE(relay, "https://relay-1");
+  SendReply({.is_connected = false});
+  EXPECT_EQ(GetLastCall().failed_relay, "relay-0");
+  EXPECT_EQ(GetLastRelay(), relay);
+}
+
 TEST_F(ClientRelayCallTest, AFailoverWaitsForTheQueueOfARelayThatItHasReached) {
   StartRelayPlayback();
   core.HandleMediaFailure(MediaFailure::kConnectionLost, now);

@@ -104,6 +104,24 @@ def test_example_builds_against_the_installed_package(cluster, tmp_path):
     assert list_frame_indexes(media) == list(range(FRAME_COUNT))
 
 
+def test_fallback_region_serves_a_region_without_relays(start_cluster, tmp_path):
+    cluster = start_cluster({
+        "catalog": {"title_count": 1, "duration_s": 8, "mean_rate": "1 Mb/s"},
+        "topology": {"relay_count": 4, "region_count": 2, "fallback_region_count": 1}})
+
+    def list_fallback_relays():
+        reply = cluster.send_request("GET", "/v1/relays?region=region-0").json()
+        return [relay["name"] for relay in reply["fallback_relays"]]
+    wait_until(lambda: list_fallback_relays() == ["relay-2", "relay-3"])
+    player = start_player(cluster, "title-0", tmp_path / "output", "--region", "region-0")
+    relay = wait_for_message(player, r"receiving from (\S+)")[1]
+    for name in ({"relay-0": "relay-1", "relay-1": "relay-0"}[relay], relay):
+        cluster.run_command("fault", "kill", name)
+    assert wait_for_message(player, r"receiving from (\S+)")[1] in ("relay-2", "relay-3")
+    assert player.wait(timeout=30) == 0
+    assert list_frame_indexes((tmp_path / "output").read_bytes()) == list(range(FRAME_COUNT))
+
+
 def test_real_file_is_identical_across_a_relay_kill(start_cluster, tmp_path):
     cluster = start_cluster()
     run_ingest(cluster, generate_clip(tmp_path / "clip.mp4", 6), "--title", "clip")

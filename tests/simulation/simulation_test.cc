@@ -54,6 +54,13 @@ TEST(SimulationTest, NoStreamIsLostWhileRolesLackCpuTime) {
   }
 }
 
+TEST(SimulationTest, NobodyStallsWhenAGroupOfNodesFails) {
+  for (uint64_t seed = 1; seed <= 12; ++seed) {
+    const SimulationPlan plan = DrawSimulationPlan(seed, FaultProfile::kCorrelated);
+    EXPECT_THAT(RunSimulation(plan).value().violations, testing::IsEmpty()) << "seed " << seed;
+  }
+}
+
 TEST(SimulationTest, AFullSharedLinkDoesNotHideAnOriginWithoutCpuTime) {
   constexpr std::string_view kScenario = R"(
       seed = 4

@@ -316,6 +316,10 @@ NodeList NodeRanker::RankOrigins() {
       return topology_.IsUp(origin) && (budget.withheld == 0 || budget.GetAvailableRate() > 0);
     });
   }
+  // A forced change takes the first origin, and an unreachable backup may have failed too.
+  if (rules_.priority == Priority::kForced && rules_.avoided_node == former.path.origin) {
+    std::ranges::stable_partition(ranked, std::bind_front(&Topology::IsUp, &topology_));
+  }
   if (ranked.empty() && former.has_path() && topology_.AcceptsPlans(former.path.origin)) {
     ranked.push_back(former.path.origin);
   }

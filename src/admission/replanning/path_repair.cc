@@ -13,6 +13,8 @@ constexpr Duration kRetryInterval = 700ms;
 // The resume of such a stream searches all windows itself, so these attempts may be rare.
 constexpr Duration kPausedWindowRetryInterval = 5s;
 constexpr size_t kMaxAttemptsPerCall = 64;
+// Planning this many takes about 10 ms, half of the interval between two calls.
+constexpr size_t kMaxChangesPerCall = 512;
 // Checking a million streams twice a second takes a fifth of the thread. A large shard does so only
 // for kFastScanTime after a node's availability has changed or a stream has needed a repair.
 constexpr ptrdiff_t kSlowScanCountPerPeriod = 50'000;
@@ -27,6 +29,16 @@ void RefreshOrigins(const Topology& topology, PlannedStream& stream) {
 bool IsPausedOnLostRelay(const Topology& topology, const StreamTableEntry& entry) {
   return !entry.is_playing && !entry.is_cache_fill && !topology.KeepsStreams(entry.path.relay) &&
          !(entry.stream->cannot_reconnect && topology.AcceptsPlans(entry.path.relay));
+}
+
+// Whether neither origin of the stream answers, so that its relay has none to switch to. Its viewer
+// could stall before they count as down.
+bool HasLostBothOrigins(const Topology& topology, const StreamTableEntry& entry, LedgerTime now) {
+  const auto is_silent = [&](NodeIndex origin) {
+    return !topology.AcceptsPlans(origin) && !topology.IsCutOffFromLeader(origin, now);
+  };
+  return entry.uses_origin && entry.path.backup_origin && is_silent(entry.path.origin) &&
+         is_silent(*entry.path.backup_origin);
 }
 
 // Whether the backup relay shares the relay's failure domain although another domain is up. The
@@ -75,13 +87,14 @@ void PathRepair::RepairPaths(std::vector<StreamChange>& changes) {
     if (titles) damaged_versions_ = titles->ListDamagedVersions();
   }
   UpdateLinksWithoutSpare();
+  const size_t max_change_count = changes.size() + kMaxChangesPerCall;
   const auto visit = [&](StreamTableEntry& entry) {
     if (now < entry.next_repair_time || !MayNeedRepair(entry)) return true;
     entry.next_repair_time = now + kRetryInterval;
     RefreshOrigins(topology_, *entry.stream);
     if (const Repair cause = RepairPath(entry))
       changes.push_back(entry.stream->MakePathChange(*cause));
-    return attempt_count_ < kMaxAttemptsPerCall;
+    return attempt_count_ < kMaxAttemptsPerCall && changes.size() < max_change_count;
   };
   scan_.VisitEntries(streams_, now, visit, scan_count);
 }
@@ -108,7 +121,8 @@ bool PathRepair::MayNeedRepair(const StreamTableEntry& entry) const {
   for (const LedgerResource* link : links_without_spare_) {
     if (link->id.node == path.backup_relay || link->id.node == path.backup_origin) return true;
   }
-  if (HasBackupInOwnDomain(topology_, entry)) return true;
+  if (HasBackupInOwnDomain(topology_, entry) || HasLostBothOrigins(topology_, entry, ledger_.now()))
+    return true;
   if (entry.uses_origin && !(IsUsable(path.origin) && IsUsable(path.backup_origin))) return true;
   return !entry.is_cache_fill && (!IsUsable(path.backup_relay) ||
                                   streams_.cache().HasCopyOn(entry.title_version, path.relay));
@@ -116,7 +130,8 @@ bool PathRepair::MayNeedRepair(const StreamTableEntry& entry) const {
 
 PathRepair::Repair PathRepair::CountAttempt(const PlacementFailure& failure,
                                             pb::ChangeCause cause) {
-  ++attempt_count_;
+  // The scan must reach every stream that has lost its origins before their viewers stall.
+  if (failure || cause != pb::CAUSE_ORIGIN_FAILOVER) ++attempt_count_;
   if (cause != pb::CAUSE_CACHE_FILL) fast_scan_until_ = ledger_.now() + kFastScanTime;
   return failure ? Repair() : cause;
 }
@@ -138,7 +153,9 @@ PathRepair::Repair PathRepair::RepairPath(StreamTableEntry& entry) {
     return place({.priority = kUrgent, .avoided_node = relay},
                  topology_.AcceptsPlans(relay) ? pb::CAUSE_DRAIN : pb::CAUSE_RELAY_FAILOVER);
   }
-  if (entry.uses_origin && !IsUsable(origin)) {
+  if ((entry.uses_origin && !IsUsable(origin)) ||
+      (HasLostBothOrigins(topology_, entry, ledger_.now()) &&
+       HasOtherUpNode(topology_.FindOrigins(*stream.title), origin))) {
     const bool has_failed = !topology_.AcceptsPlans(origin);
     return CountAttempt(LeaveOrigin(placer_, stream, has_failed),
                         has_failed ? pb::CAUSE_ORIGIN_FAILOVER : pb::CAUSE_DRAIN);

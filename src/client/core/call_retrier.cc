@@ -90,14 +90,18 @@ void CallRetrier::ScheduleHedge(Instant now) {
   is_next_attempt_hedge_ = true;
   const bool is_at_relay = pending_attempts_.back().server.is_relay();
   // A failover cannot wait for the queues of relays that may have failed with the stream's own.
-  is_next_hedge_early_ = has_hedged_ && is_at_relay && kind_ == StreamCallKind::kLocate &&
-                         route_.is_stream_relay_suspect;
+  const bool is_failover =
+      is_at_relay && kind_ == StreamCallKind::kLocate && route_.is_stream_relay_suspect;
+  is_next_hedge_early_ = has_hedged_ && is_failover;
   // No viewer waits for a stop, and the stops at the end of a premiere fill the relays' queues.
   const bool outlasts_queue =
       (has_hedged_ && !is_next_hedge_early_) || (is_at_relay && kind_ == StreamCallKind::kStop);
   next_attempt_time_ = now + long_poll_duration_ +
-                       timeouts_.GetCallHedgeDelay(*kind_, is_at_relay) +
-                       (outlasts_queue ? kMaxRelayQueueTime : 0s);
+                       (is_failover ? timeouts_.GetFailoverHedgeDelay()
+                                    : timeouts_.GetCallHedgeDelay(*kind_, is_at_relay)) +
+                       (outlasts_queue ? kMaxRelayQueueTime : 0s) -
+                       std::exchange(route_.first_server_silence, 0s);
+  next_attempt_time_ = std::max(next_attempt_time_, now);
 }
 
 void CallRetrier::FailAttempt(const CallAttempt& attempt, const Problem& problem, Instant now) {

@@ -295,12 +295,14 @@ void ClientCore::HandleMediaResponse(Duration relay_clock, Instant request_time,
 }
 
 void ClientCore::RestartSilenceTimer(bool has_ample_buffer, Instant now) {
+  has_silence_reply_ = false;
   silence_deadline_ = now + timeouts_.GetSilenceTimeout(has_ample_buffer);
   silence_query_time_ = overdue_time_ = now + timeouts_.GetOverdueTime(has_ample_buffer);
 }
 
 void ClientCore::HandleSilenceReply(const StreamReply& reply, Instant now) {
   if (now < overdue_time_) return;
+  has_silence_reply_ = true;
   if (!reply.is_connected) return HandleMediaFailure(MediaFailure::kConnectionLost, now);
   // A client with video for the whole timeout and a reconnection gains nothing from a repetition.
   if (!playout_.HasVideoFor(silence_deadline_ - now + kMaxWriteInterval +
@@ -356,6 +358,11 @@ void ClientCore::HandleMediaFailure(MediaFailure failure, Instant now) {
   if (!has_connection()) return;
   // One rejection usually means that a newer plan has replaced the token.
   has_relay_failed_ = failure == MediaFailure::kConnectionLost || reconnect_count_ > 0;
+  if (has_relay_failed_ && retrier_.kind() == StreamCallKind::kHeartbeat &&
+      !stream_->backup_relay_url.empty() &&
+      retrier_.IsPending({.relay_url = stream_->backup_relay_url})) {
+    backup_silence_ = now - retrier_.start_time();
+  }
   ReconnectMedia(now);
   if (has_relay_failed_) PreconnectToRelay(stream_->backup_relay_url);
 }
@@ -424,6 +431,7 @@ void ClientCore::BeginCall(StreamCallKind kind, Instant now, Duration delay) {
   CallRoute route = ChooseRoute(kind);
   // Only the first hedge of a final poll precedes wait_s (P6), and the leader may hear no relay.
   route.defers_second_relay = kind == StreamCallKind::kGet && is_answer_due;
+  route.first_server_silence = std::exchange(backup_silence_, 0s);
   retrier_.BeginCall(kind, std::move(route), now + delay,
                      kind == StreamCallKind::kGet ? poll_duration : 0s);
   SendDueAttempt(now);
@@ -459,6 +467,11 @@ CallRoute ClientCore::ChooseRoute(StreamCallKind kind) const {
                   .is_stream_relay_suspect = has_relay_failed_ || phase_ == Phase::kReceiving};
   // A periodic call stays on the connection of the previous one.
   if (kind == StreamCallKind::kGet || (kind == StreamCallKind::kHeartbeat && is_paused())) {
+    route.first_server = retrier_.last_server();
+  }
+  // The backup relay may have failed too, and this server has just answered.
+  if (route.is_stream_relay_suspect && has_silence_reply_ && retrier_.last_server()->is_relay() &&
+      retrier_.last_server()->relay_url != stream_->relay_url) {
     route.first_server = retrier_.last_server();
   }
   return route;

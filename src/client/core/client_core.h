@@ -145,6 +145,9 @@ class ClientCore final : private PlayoutListener {
   Instant relay_clock_zero_;  // The earliest time at which the relay's clock can have read 0.
   bool is_behind_relay_ = false;
   bool has_relay_failed_ = false;
+  bool has_silence_reply_ = false;  // A server has answered since the media became overdue.
+  // For the next call: how long the backup relay has not answered the question about a silence.
+  Duration backup_silence_{};
   bool is_suspended_ = false;
 
   bool is_pause_requested_ = false;

@@ -71,7 +71,8 @@ class ClientEffects {
   // Resets the connections of the unanswered attempts with requests_media, so that none of them
   // takes the stream from a later connection. The driver need not answer them.
   virtual void CancelMediaAttempts() = 0;
-  // Whether a pending attempt with requests_media has completed the handshakes of a new connection.
+  // Whether a pending attempt with requests_media has completed the TLS handshake of a new
+  // connection. TCP's proves nothing, because the kernel of a paused relay completes it.
   virtual bool HasReachedRelay() const = 0;
   // Asks `server` for the relays of the viewer's region, and stores them in the ServerDirectory.
   virtual void RefreshRelayList(const CallServer& server) = 0;

@@ -48,6 +48,12 @@ Duration ClientTimeouts::GetCallHedgeDelay(StreamCallKind kind, bool is_at_relay
          (2 + (adds_handshakes ? kHandshakeRoundTripCount : 0)) * GetRoundTrip();
 }
 
+// One response with a lost packet inflates the round trip, and P5 covers no slower path.
+Duration ClientTimeouts::GetFailoverHedgeDelay() const {
+  return kMaxLocateTime +
+         (2 + kHandshakeRoundTripCount) * std::min(GetRoundTrip(), kSlowestAccessPath.round_trip);
+}
+
 Duration ClientTimeouts::GetConnectHedgeDelay() const {
   return std::max(kMaxAcceptTime, (kHandshakeRoundTripCount + 1) * GetRoundTrip());
 }

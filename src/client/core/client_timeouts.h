@@ -16,6 +16,8 @@ class ClientTimeouts {
 
   // From one attempt of a call until another goes to the next server.
   Duration GetCallHedgeDelay(StreamCallKind kind, bool is_at_relay) const;
+  // The same for the locate of a failover at a relay.
+  Duration GetFailoverHedgeDelay() const;
   // From one TCP handshake until another races it.
   Duration GetConnectHedgeDelay() const;
   // From a redirect to a relay at which an attempt is pending, until the client follows it. The

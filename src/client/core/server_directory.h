@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "base/random.h"
+#include "base/units.h"
 
 namespace wavelength {
 
@@ -46,6 +47,9 @@ struct CallRoute {
   std::string backup_relay_url;
   bool is_stream_relay_suspect = false;  // It has failed or is silent, so it follows all others.
   bool defers_second_relay = false;      // It follows the controllers.
+  // How long the first server has left an earlier call unanswered. The first hedge is that much
+  // earlier.
+  Duration first_server_silence{};
 };
 
 // Returns the servers in the order in which a call tries them: two relays, then every controller.

@@ -19,6 +19,7 @@ RelayCall::RelayCall(ClientContext& context, const UrlParts& url, const HttpRequ
                      Bytes media_offset)
     : context_(context),
       base_url_(url.base_url),
+      is_https_(url.is_https),
       request_text_(FormatRequestHeader(request, url.address, GetPathPrefix(url)) + request.body),
       media_offset_(media_offset),
       timer_(context.loop.executor()) {}

@@ -35,7 +35,7 @@ class RelayCall final : public std::enable_shared_from_this<RelayCall>, private 
   // Calls `handler` once within `timeout`, never from within this call. It may destroy this object.
   void Start(std::shared_ptr<RelayConnector> connector, Duration timeout, Handler handler);
   // False for a connection that has carried an earlier call, since its relay may have failed.
-  bool has_completed_handshakes() const { return socket_ && is_new_connection_; }
+  bool has_completed_tls_handshake() const { return socket_ && is_https_ && is_new_connection_; }
 
  private:
   void SendRequest(Result<StreamSocket> socket);
@@ -49,6 +49,7 @@ class RelayCall final : public std::enable_shared_from_this<RelayCall>, private 
 
   ClientContext& context_;
   const std::string base_url_;
+  const bool is_https_;
   const std::string request_text_;
   const Bytes media_offset_;
   boost::asio::steady_timer timer_;

@@ -177,7 +177,7 @@ void StreamClient::CancelMediaAttempts() {
 
 bool StreamClient::HasReachedRelay() const {
   return std::ranges::any_of(relay_calls_, [](const PendingRelayCall& pending) {
-    return pending.attempt.requests_media && pending.call->has_completed_handshakes();
+    return pending.attempt.requests_media && pending.call->has_completed_tls_handshake();
   });
 }
 

@@ -35,14 +35,13 @@ Duration SimulatedNetwork::GetHandshakeDelay(SocketId socket) const {
   return std::max(entry->second.handshake_end_time - clock_.now(), Duration());
 }
 
-bool SimulatedNetwork::HasCompletedHandshakes(SocketId socket) const {
+bool SimulatedNetwork::HasCompletedTlsHandshake(SocketId socket) const {
   const SimulatedHost* peer = FindPeer(socket);
   if (peer == nullptr || peer->program() == nullptr) return false;
   const Socket& entry = sockets_.at(socket);
-  // The kernel of a paused program completes only the handshake of TCP.
   return entry.has_handshakes && clock_.now() >= entry.handshake_end_time &&
-         !IsBlocked(*entry.host, *peer) && !IsBlocked(*peer, *entry.host) &&
-         !(peer->is_paused() && topology_.profile().uses_tls);
+         !IsBlocked(*entry.host, *peer) && !IsBlocked(*peer, *entry.host) && !peer->is_paused() &&
+         topology_.profile().uses_tls;
 }
 
 void SimulatedNetwork::Send(SocketId socket, SimulatedMessage message) {

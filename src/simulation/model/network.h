@@ -26,7 +26,7 @@ class SimulatedNetwork {
   // The time until the handshakes of `socket` end, unless a partition blocks them; 0 afterwards.
   Duration GetHandshakeDelay(SocketId socket) const;
   // False for a connection that was kept alive, and while its peer is paused or cut off.
-  bool HasCompletedHandshakes(SocketId socket) const;
+  bool HasCompletedTlsHandshake(SocketId socket) const;
   // These three ignore a closed socket.
   void Send(SocketId socket, SimulatedMessage message);
   void Close(SocketId socket);

@@ -164,7 +164,7 @@ void SetTopProcess::CancelMediaAttempts() {
 
 bool SetTopProcess::HasReachedRelay() const {
   return std::ranges::any_of(media_attempt_times_, [this](const auto& attempt) {
-    return world().network.HasCompletedHandshakes(attempt.first);
+    return world().network.HasCompletedTlsHandshake(attempt.first);
   });
 }
 
