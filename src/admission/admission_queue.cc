@@ -263,6 +263,12 @@ std::optional<Refusal> AdmissionQueue::Enqueue(const PlannedStream& stream,
   return std::nullopt;
 }
 
+std::optional<ResourceId> AdmissionQueue::FindAwaitedResource(StreamId id) const {
+  const auto key = queue_keys_.find(id);
+  if (key == queue_keys_.end() || key->second.kind == QueueKind::kProbe) return std::nullopt;
+  return queues_.at(key->second).shortage.resource;
+}
+
 bool AdmissionQueue::ServeHead(QueueKey key, Queue& queue, std::vector<StreamChange>& changes) {
   const StreamTableEntry& entry = streams_.GetEntry(queue.arrivals.begin()->second);
   if (entry.is_pending) return false;

@@ -32,6 +32,9 @@ class AdmissionQueue {
   std::optional<Refusal> Enqueue(const PlannedStream& stream, const Shortage& shortage,
                                  Duration max_wait);
 
+  // The full resource that a queued request waits for. Absent for any other stream.
+  std::optional<ResourceId> FindAwaitedResource(StreamId id) const;
+
   // Admits the queued requests that fit, and ends those that reach their deadline.
   void ServeRequests(std::vector<StreamChange>& changes);
 

@@ -265,7 +265,8 @@ PlanOutcome Planner::AdmitStream(StreamId id, std::shared_ptr<const PlacedTitle>
     state.streams.Erase(id);
     return *std::move(refusal);
   }
-  return StreamChange{id, pb::CAUSE_PLAY, pb::CLOCK_STARTS_ON_CONNECT};
+  return StreamChange{id, pb::CAUSE_PLAY, pb::CLOCK_STARTS_ON_CONNECT, "",
+                      state.queue.FindAwaitedResource(id)};
 }
 
 PlanOutcome Planner::ReplaceStream(StreamId replaced_id, StreamId id,

@@ -28,7 +28,10 @@ TEST(PlanOptionsTest, SeeksTakeLaterOptionsAsTheLinkFills) {
   for (const StreamId id : network.FindStreamsInState(pb::STREAM_ADMITTED)) {
     const PlanOutcome outcome =
         network.ConfirmOutcome(network.planner.SeekStream(id, 200s, network.now));
-    names.insert(std::get<StreamChange>(outcome).plan_option);
+    const auto& change = std::get<StreamChange>(outcome);
+    names.insert(change.plan_option);
+    const bool is_lowered = network.planner.SummarizeStream(id).rendition > 0;
+    EXPECT_EQ(change.resource, is_lowered ? std::optional<ResourceId>(kOrigin) : std::nullopt);
   }
   EXPECT_TRUE(names.contains("same_rendition") && names.contains("lower_rendition"));
   EXPECT_TRUE(ReferenceLedger(network).FitsCapacity());

@@ -35,6 +35,11 @@ TEST_F(QueueTest, QueuesARequestForStreamsThatEndWithinSeconds) {
   } while (GetState(network.last_id) != pb::STREAM_QUEUED);
 }
 
+TEST_F(QueueTest, AQueuedPlayNamesTheFullResource) {
+  EXPECT_EQ(std::get<StreamChange>(PlayWithMaxWait(60s)).resource,
+            (ResourceId{network.GetRelay(0), ResourceKind::kEgress}));
+}
+
 TEST_F(QueueTest, RefusesPastItsBound) {
   PlayWithMaxWait(60s);
   PlayWithMaxWait(60s);

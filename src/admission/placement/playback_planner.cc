@@ -68,6 +68,7 @@ class OptionSearch {
     max_startup_delay_ = Duration::max();
     if (!stream_.reservation.has_path()) max_startup_delay_ = kMaxUnreservedStartupDelay;
     if (is_protected) max_startup_delay_ = ComputeMaxStall(stream_);
+    const uint32_t former_rendition = stream_.reservation.rendition();
     std::optional<ResourceId> saturated_link;
     // No load can be added on such an origin, so only a plan that needs no more of it is logged.
     const bool is_origin_cut_off =
@@ -84,7 +85,13 @@ class OptionSearch {
       rules.needs_measurement = ((facts & kInterrupted) != 0 || !can_await_probe) &&
                                 option.priority < Priority::kCritical;
       const PlacementFailure failure = TryOption(option, rules);
-      if (!failure) return StreamChange{stream_.id, cause, position_.GetClockMode(), option.name};
+      if (!failure) {
+        // shortage_ is then what has refused the higher rendition.
+        const bool is_lowered =
+            (facts & kStart) != 0 && stream_.reservation.rendition() > former_rendition;
+        return StreamChange{stream_.id, cause, position_.GetClockMode(), option.name,
+                            is_lowered ? shortage_.resource : std::nullopt};
+      }
       if (failure->resource || LacksSchedule(shortage_)) shortage_ = *failure;
       if (option.priority < Priority::kChange) continue;
       facts = LacksSchedule(failure) ? facts | kNoSchedule : facts & ~kNoSchedule;

@@ -30,7 +30,7 @@ int64_t CopyViewers(const pb::AffectedViewers& source, size_t max_count,
   return std::ssize(entries);
 }
 
-// A queued request has no path, and a cache fill has no viewer.
+// A request that times out was counted when it was queued, and a cache fill has no viewer.
 bool IsForcedChange(const pb::StreamRecord& record) {
   return !record.resource().empty() && record.cause() != pb::CAUSE_QUEUE_TIMEOUT &&
          record.reservation().fill_rate_bps() == 0;

@@ -68,7 +68,7 @@ class ProblemFinder {
     return problem;
   }
 
-  // Those that the problem's resource has made fail over, move, downgrade or stop.
+  // Those that the problem's resource has made fail over, move, downgrade, wait or stop.
   void AddChangedViewers(ClusterProblem& problem) const {
     const auto count = report_.statistics.changed_viewer_counts.find(problem.subject);
     if (count == report_.statistics.changed_viewer_counts.end()) return;
