@@ -17,6 +17,7 @@
 #include "ingest/equivalent_names.h"
 #include "ingest/playlist.h"
 #include "ingest/playlist_finder.h"
+#include "ingest/release_date.h"
 #include "ingest/rights_columns.h"
 #include "ingest/source_probe.h"
 #include "ingest/subtitle_files.h"
@@ -75,12 +76,13 @@ bool IsTextFile(const fs::path& path) {
 }
 
 std::span<const TableColumn> GetManifestColumns() {
-  static const std::array<TableColumn, 8> kColumns{{
+  static const std::array<TableColumn, 9> kColumns{{
       {"file", true, {"files", "filename", "path"}},
       {"id", false, {"title_id"}},
       {"title", false},
       {"name", false},
       {"description", false},
+      {"release_date", false},
       GetRightsColumns()[0],
       GetRightsColumns()[1],
       GetRightsColumns()[2],
@@ -96,9 +98,14 @@ bool IsManifest(const fs::path& path) {
          HasTableHeader(prefix, GetManifestColumns());
 }
 
+bool MayBeUnreleased(const TableRow& row) {
+  const auto today = std::chrono::floor<std::chrono::days>(std::chrono::system_clock::now());
+  return !IsPastReleaseDate(row.GetText("release_date"), today);
+}
+
 // A directory's manifest is not read, so the directory's titles would lack the rights in it.
 Status CheckManifestHasNoRights(const fs::path& path) {
-  const std::string prefix = ReadPrefix(path);
+  WL_ASSIGN_OR_RETURN(const std::string text, ReadFile(path));
   const auto make_error = [&](std::string_view column) {
     return MakeInvalidArgument(
         "{} has the column {}, so no title of its directory is published; name that manifest "
@@ -109,7 +116,7 @@ Status CheckManifestHasNoRights(const fs::path& path) {
     for (const TableColumn& column : GetRightsColumns()) {
       if (row.HasColumn(column.name)) return make_error(column.name);
     }
-    return {};
+    return MayBeUnreleased(row) ? Status(make_error("release_date")) : Status();
   };
   Status status;
   const auto record_error = [&](const Status& result) {
@@ -119,8 +126,8 @@ Status CheckManifestHasNoRights(const fs::path& path) {
   const auto check_column = [&](const std::string& name) {
     return record_error(ResemblesRightsColumn(name) ? Status(make_error(name)) : Status());
   };
-  // The prefix can end within a row, and the manifest's other errors do not concern the directory.
-  std::ignore = ReadTable(prefix, GetManifestColumns(),
+  // The manifest's other errors do not concern the directory.
+  std::ignore = ReadTable(text, GetManifestColumns(),
                           [&](const TableRow& row) { return record_error(check_row(row)); },
                           {.handle_row_error = [](const Status&) { return Status(); },
                            .handle_unknown_column = check_column});
@@ -191,6 +198,11 @@ Result<IngestJob> ParseManifestRow(const TableRow& row, const fs::path& director
   if (!job.name) job.name = find_text("title");
   WL_ASSIGN_OR_RETURN(job.rights, ParseRightsCells(row));
 
+  if (row.GetText("available_from").empty() && MayBeUnreleased(row)) {
+    return row.MakeCellError("release_date",
+                             "may not have passed, but would not delay the title; set "
+                             "available_from, or write a past date as YYYY-MM-DD");
+  }
   if (row.GetText("file").empty()) return row.MakeCellError("file", "is empty");
   job.files = ParseFileCell(row.GetText("file"), directory);
   if (job.files.size() > 1) job.kind = SourceKind::kLadder;

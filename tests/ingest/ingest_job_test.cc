@@ -67,6 +67,20 @@ TEST_F(IngestJobTest, ManifestWithARightsColumnPublishesNothing) {
   }
 }
 
+TEST_F(IngestJobTest, OnlyAFutureReleaseDateIsRefused) {
+  RunScript(R"(touch a.mp4 b.mp4 c.mp4
+      printf 'file,Release Date\na.mp4,1999-05-31\nb.mp4,2999-01-01\nc.mp4,\n' > list.csv)");
+  const IngestJobList list = ListIngestJobs({.paths = {GetPath("list.csv")}}).value();
+  EXPECT_THAT(list.jobs, ElementsAre(HasTitleId("a"), HasTitleId("c")));
+  EXPECT_THAT(list.errors, ElementsAre(HasMessage("line 3, column \"release_date\"")));
+  EXPECT_THAT(ListIngestJobs({.paths = {GetPath("")}})->jobs, ElementsAre());
+  RunScript("sed -i s/2999/2000/ list.csv");
+  EXPECT_EQ(ListIngestJobs({.paths = {GetPath("")}})->jobs.size(), 3);
+  RunScript(
+      R"(printf 'file,release_date,available_from\nb.mp4,2999-01-01,2999-01-01T00:00:00Z\n' > list.csv)");
+  EXPECT_THAT(ListIngestJobs({.paths = {GetPath("list.csv")}})->jobs, ElementsAre(HasTitleId("b")));
+}
+
 TEST_F(IngestJobTest, EverySourceOfATitleIdGivesItsComposedForm) {
   RunScript("mkdir sub; touch a.mp4 sub/{Cafe\u0301.mp4,Caf\u00E9.mkv}");
   WriteFileAtomically(GetPath("id.csv"), "file,id\na.mp4,Cafe\u0301\n").value();

@@ -105,6 +105,7 @@ TEST_F(PlaylistTest, APackageInADirectoryIsOneTitle) {
       generate $V $A -t 1 -f dash -single_file 1 -hls_playlist 1 cmaf/film.mpd)");
   const IngestJobList list = ListIngestJobs({.paths = {GetPath("")}}).value();
   std::vector<std::string> files;
+  files.reserve(list.jobs.size());
   for (const IngestJob& job : list.jobs)
     files.push_back(job.files.at(0).lexically_relative(GetPath("")));
   EXPECT_THAT(files,
