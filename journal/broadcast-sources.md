@@ -67,10 +67,8 @@ Ingest parses both, joins each track's segments into a file, and continues as wi
 
 Ten ordinary sources and ladders that 0.3.0 had published stayed `unchanged`, and a new build of each had the same version. A 720p source cost 23.0 to 27.0 s
 of CPU time, and 24.8 to 27.6 s before. The build record has no algorithm version, since that would encode a whole archive again, so a wrong
-title of 0.3.0 stays until its source is touched.
+title of 0.3.0 stays until it is ingested with `--force`; see [archive-ingest.md](archive-ingest.md).
 
 ## Next
 
-1. A directory that holds a playlist still gives a title for each segment.
-2. Real samples of Dolby E, CEA-708, OP-47, WebVTT in MP4, and packages from other packagers. The first four are reported, not converted.
-3. Replacing subtitles without an encode.
+Real samples of Dolby E, CEA-708, OP-47, WebVTT in MP4, and packages from other packagers. The first four are reported, not converted.
