@@ -276,6 +276,7 @@ void CheckRecovery(const Scenario& scenario, SimulatedWorld& world) {
   std::set<std::string> whole_links;
   RequireWithin(world, kShareTimeout, [&] { return CheckSharesSumToOne(world, whole_links); });
   if (const std::optional<Duration> retention = world.model.parked_stream_retention) {
+    world.is_measurement_stopped = true;
     RequireWithin(world, *retention + kReleaseTimeout,
                   [&] { return CheckNoStreamHasState(world, pb::STREAM_PARKED); });
   }

@@ -68,15 +68,18 @@ void StartSimulatedCluster(SimulatedWorld& world) {
 void ResetLinkRates(SimulatedWorld& world) {
   for (const OriginConfig& origin : world.cluster.origins) {
     SimulatedLink& egress = world.hosts.at(origin.name).egress;
-    egress.goodput = ConvertWireRateToGoodput(origin.egress);
+    egress.SetGoodput(ConvertWireRateToGoodput(origin.egress), world.clock.now());
     egress.is_sender_limited = false;
   }
   for (const RelayConfig& relay : world.cluster.relays) {
-    world.hosts.at(relay.name).egress.goodput = ConvertWireRateToGoodput(relay.egress);
-    world.hosts.at(relay.name).ingress.goodput = ConvertWireRateToGoodput(relay.ingress);
+    world.hosts.at(relay.name)
+        .egress.SetGoodput(ConvertWireRateToGoodput(relay.egress), world.clock.now());
+    world.hosts.at(relay.name)
+        .ingress.SetGoodput(ConvertWireRateToGoodput(relay.ingress), world.clock.now());
   }
   for (const SharedLink& link : world.physical_cluster.declared_links) {
-    world.topology.GetSharedLink(link.name).goodput = ConvertWireRateToGoodput(link.rate.value());
+    world.topology.GetSharedLink(link.name).SetGoodput(ConvertWireRateToGoodput(link.rate.value()),
+                                                       world.clock.now());
   }
 }
 

@@ -119,7 +119,7 @@ void SimulatedFaults::SetCapacity(const Fault& fault, const FaultTarget& target)
   };
   const Rate wire_rate = fault.capacity->ScaleBy(world_.cluster.byte_scale);
   SimulatedLink& link = find_link();
-  link.goodput = ConvertWireRateToGoodput(wire_rate);
+  link.SetGoodput(ConvertWireRateToGoodput(wire_rate), world_.clock.now());
   link.is_sender_limited =
       world_.model.are_origin_drops_cpu_limits &&
       std::ranges::any_of(world_.cluster.origins, [&](const OriginConfig& origin) {

@@ -102,6 +102,24 @@ TEST(SimulationTest, FindsTheDropOfEachKindOfLink) {
   }
 }
 
+TEST(SimulationTest, FiveShardsAdmitAGrowingDemandOnHostsThatLoseCpuTime) {
+  constexpr std::string_view kScenario = R"(
+      duration_s = 6
+      byte_scale = 0.0625
+      network = {backbone_rtt_ms = 10, access_rtt_ms = 20}
+      catalog = {title_count = 12, duration_s = [300, 600], mean_rate = "1.3 Mb/s"}
+      topology = {origin_count = 4, relay_count = 10, region_count = 5, site_count = 2, shard_count = 5}
+      admission = {max_cache_fraction = 0}
+      load = {plays_per_second = 150})";
+  SimulationPlan plan{ParseScenario(kScenario, {}).value()};
+  plan.max_steal_fraction = 0.5;
+  const SimulationResult result = RunSimulation(plan).value();
+  EXPECT_THAT(result.violations, testing::IsEmpty());
+  EXPECT_GT(result.admitted_count, 750);
+  EXPECT_EQ(result.report.queued_count, 0);
+  EXPECT_EQ(result.report.downgrade_count, 0);
+}
+
 TEST(SimulationTest, ReportsStallsWhenEveryRelayDies) {
   SimulationPlan plan = DrawSimulationPlan(1, FaultProfile::kNone);
   plan.scenario.faults = {{8s, FaultAction::kKill, "relays"}};

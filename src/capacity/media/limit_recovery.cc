@@ -52,7 +52,7 @@ Rate LimitRecovery::EndTest(Rate limit, Rate proven_rate, Instant now) {
   const bool is_rising = !first_pass_time_ || proven_rate > former_rate.ScaleBy(kFirstTestRatio);
   first_pass_time_ = first_pass_time_.value_or(now);
   if (is_rising) next_test_time_ = now;
-  if (is_rising || now - *first_pass_time_ < hold_down_) return limit;
+  if (now - *first_pass_time_ < hold_down_) return limit;
   increase_time_ = now;
   return std::max(limit, proven_rate == max_rate_ ? max_rate_ : std::min(proven_rate, former_rate));
 }

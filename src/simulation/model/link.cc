@@ -1,14 +1,25 @@
 #include "simulation/model/link.h"
 
 #include <algorithm>
+#include <utility>
 
 namespace wavelength {
 
 Duration SimulatedLink::TransmitBytes(Bytes size, Duration now, TrafficKind kind) {
   DeliverUntil(now);
-  idle_time_ = std::max(idle_time_, now) + size / goodput;
+  idle_time_ = std::max(idle_time_, now) + size / goodput_;
   if (size > 0_B) queue_.push_back({idle_time_, size, kind});
   return idle_time_;
+}
+
+void SimulatedLink::SetGoodput(Rate rate, Duration now) {
+  if (std::exchange(goodput_, rate) == rate) return;
+  DeliverUntil(now);
+  idle_time_ = now;
+  for (Transfer& transfer : queue_) {
+    idle_time_ += std::max(transfer.remaining_size / rate, Duration(1));
+    transfer.end_time = idle_time_;
+  }
 }
 
 DeliveredTotals SimulatedLink::ReadTotals(Duration now) {

@@ -18,7 +18,10 @@ class SimulatedLink {
   Duration GetBacklogDelay(Duration now) const { return std::max(idle_time_ - now, Duration()); }
   DeliveredTotals ReadTotals(Duration now);
 
-  Rate goodput = 1000_Gbps;
+  Rate goodput() const { return goodput_; }
+  // The queued bytes pass at the new rate too, although their messages keep their arrival times.
+  void SetGoodput(Rate rate, Duration now);
+
   // The sender's CPU time limits `goodput`, so its backlog delays no timestamp.
   bool is_sender_limited = false;
 
@@ -31,6 +34,7 @@ class SimulatedLink {
 
   void DeliverUntil(Duration now);
 
+  Rate goodput_ = 1000_Gbps;
   std::deque<Transfer> queue_;
   Duration idle_time_ = -1h;  // When the last transfer ends.
   Duration delivery_time_{};

@@ -13,7 +13,7 @@ Duration TransmitOnLinks(const Route& route, Bytes size, Duration now, TrafficKi
   Duration start_time = now;
   for (SimulatedLink* link : route.links) {
     const Duration time = link->TransmitBytes(size, now, kind);
-    start_time = std::max(start_time, time - size / link->goodput);
+    start_time = std::max(start_time, time - size / link->goodput());
     end_time = std::max(end_time, time);
   }
   if (meter != nullptr) {

@@ -51,6 +51,8 @@ struct SimulatedWorld {
   const TitleRegistry& titles;
   std::FILE* const trace;
   Random random;
+  // Nodes keep their last capacity. Measuring an idle cluster would take a third of a seed's time.
+  bool is_measurement_stopped = false;
   VirtualClock clock{-kSimulatedWarmup};
   NetworkTopology topology;
   SimulatedNetwork network;

@@ -12,7 +12,7 @@ constexpr Duration kDrainPollInterval = 5ms;
 // A real socket holds little more than what is in flight, which scales with the link's rate.
 Bytes GetSocketBufferSize(const SimulatedWorld& world, const SimulatedHost& host) {
   return std::max(1_KiB * std::llround(1024 * world.cluster.byte_scale), 128_KiB) +
-         host.egress.goodput * world.topology.profile().backbone_round_trip;
+         host.egress.goodput() * world.topology.profile().backbone_round_trip;
 }
 
 pb::NodeHello MakeHello(const OriginConfig& config) {
@@ -26,7 +26,7 @@ pb::NodeHello MakeHello(const OriginConfig& config) {
 
 OriginProcess::OriginProcess(SimulatedWorld& world, SimulatedHost& host, const OriginConfig& config)
     : DataNodeProcess(world, host, MakeHello(config), std::nullopt),
-      pacer_(host.egress.goodput),
+      pacer_(host.egress.goodput()),
       core_(pacer_, *this) {
   StartMeasurement({&pacer_});
 }

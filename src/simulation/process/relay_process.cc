@@ -30,7 +30,7 @@ bool IsEndOfTitle(const TitleRegistry& titles, const MediaDataMessage& data) {
 RelayProcess::RelayProcess(SimulatedWorld& world, SimulatedHost& host, const RelayConfig& config)
     : DataNodeProcess(world, host, MakeHello(config),
                       world.cluster.GetShardOfRegion(config.region)),
-      resources_(config.buffer_size, host.ingress.goodput, host.egress.goodput,
+      resources_(config.buffer_size, host.ingress.goodput(), host.egress.goodput(),
                  world.cluster.byte_scale),
       core_({.seed = world.random.DrawBits()}, resources_, *this),
       call_forwarder_(

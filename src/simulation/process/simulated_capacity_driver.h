@@ -19,7 +19,9 @@ class SimulatedCapacityDriver final : private CapacityEffects {
                           NodePacing pacing, ControllerSession& session);
 
   void HandleCommand(const pb::NodeCommand& command);
-  Instant Flush() { return core_.Flush(host_.ReadLocalClock()); }
+  Instant Flush() {
+    return world_.is_measurement_stopped ? Instant::max() : core_.Flush(host_.ReadLocalClock());
+  }
 
  private:
   struct Region {
