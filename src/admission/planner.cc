@@ -153,8 +153,7 @@ struct Planner::Components {
     }
     const bool is_final =
         !failure || failure->reason != RefusalReason::kUnmeasured || queues_for_probe;
-    if (is_final) cache_policy.CountRequest(stream, failure ? viewer_key : 0);
-    if (is_final) window_policy.CountPlay(stream);
+    if (is_final) window_policy.CountPlay(stream, failure.has_value(), viewer_key);
     if (!failure) return std::nullopt;
     failure->awaits_window =
         failure->reason != RefusalReason::kUnmeasured && window_policy.IsWindowOpening(stream);
@@ -245,7 +244,8 @@ void Planner::SetTitlePinned(std::shared_ptr<const PlacedTitle> title, bool is_p
 }
 
 void Planner::ClearTitleDemand(std::string_view title_id) {
-  components_->cache_policy.ClearTitleDemand(title_id);
+  components_->cache_policy.UnpinTitle(title_id);
+  components_->window_policy.ClearPlays(title_id);
 }
 
 PlanOutcome Planner::AdmitStream(StreamId id, std::shared_ptr<const PlacedTitle> title,
@@ -305,8 +305,13 @@ PlanOutcome Planner::SeekStream(StreamId id, Duration position, LedgerTime now) 
   const PlannedStream& stream = state.streams.Get(id);
   if (auto refusal = CheckPosition(*stream.title->title, position)) return *refusal;
   const auto outcome = state.playback.PlanSeek(stream, position);
-  if (const auto* shortage = std::get_if<Shortage>(&outcome)) return MakeRefusal(*shortage);
-  return std::get<StreamChange>(outcome);
+  const auto* shortage = std::get_if<Shortage>(&outcome);
+  if (shortage == nullptr) return std::get<StreamChange>(outcome);
+  if (ReadsWindow(stream.reservation) && shortage->resource && !shortage->exceeds_empty_resource) {
+    AwaitRendition(state.ledger, stream, stream.renditions.lowest, *shortage->resource,
+                   WaiterKind::kWindowViewer);
+  }
+  return MakeRefusal(*shortage);
 }
 
 PlanOutcome Planner::ContinueStream(const StreamProgress& progress,
@@ -425,7 +430,7 @@ StreamProgress Planner::EstimateProgress(StreamId id, LedgerTime now) const {
 }
 
 void Planner::RecordFillProgress(StreamId id, Bytes offset, LedgerTime now) {
-  components_->AdvanceTo(now).streams.GetEntry(id).stream->fill_progress = {now, offset};
+  components_->AdvanceTo(now).streams.SetFillProgress(id, {now, offset});
 }
 
 std::vector<StreamChange> Planner::RunMaintenance(LedgerTime now) {
@@ -433,8 +438,9 @@ std::vector<StreamChange> Planner::RunMaintenance(LedgerTime now) {
   std::vector<StreamChange> changes;
   components_->replanner.ClearIdleLinks(changes);
   components_->path_repair.RepairPaths(changes);
-  components_->cache_policy.MaintainFills(changes);
+  // A new leader must rank the cohorts before it evicts the copies that have no user.
   components_->window_policy.MaintainWindows(changes);
+  components_->cache_policy.MaintainFills(changes);
   components_->queue.ServeRequests(changes);
   return changes;
 }

@@ -175,6 +175,26 @@ void StreamTable::SetSharedLink(SharedLinkIndex index, LinkScope scope) {
   add_claims(1);
 }
 
+void StreamTable::SetFillProgress(StreamId id, FillProgress progress) {
+  PlannedStream& fill = *GetEntry(id).stream;
+  if (!fill.reservation.has_path()) {
+    fill.fill_progress = progress;
+    return;
+  }
+  const bool is_first = !fill.fill_progress;
+  const Duration former_lag = ComputeLag(fill);
+  fill.fill_progress = progress;
+  if (is_first || ComputeLag(fill) > former_lag) {
+    cache_.RecordFillChange(fill.reservation.path.relay);
+  }
+}
+
+void StreamTable::SetFillDisplaced(StreamId id, bool is_displaced) {
+  StreamTableEntry& entry = GetEntry(id);
+  entry.stream->is_displaced = is_displaced;
+  cache_.RecordFillChange(entry.path.relay);
+}
+
 void StreamTable::RestoreReservation(StreamId id, Reservation reservation) {
   StreamTableEntry& entry = GetEntry(id);
   AddToLedger(*entry.stream, -1);
@@ -239,6 +259,8 @@ Reservation StreamTable::ExchangeReservation(StreamTableEntry& entry, Reservatio
   listener_(stream, 1);
   entry.next_scene_upgrade_time = ChooseSceneUpgradeTime(stream, ledger_.now());
   entry.next_resume_time = {};
+  entry.supplied_change_count = 0;
+  entry.upgrade_failure_time.reset();
   entry.path = stream.reservation.path;
   entry.has_path = stream.reservation.has_path();
   entry.is_playing = stream.reservation.send.has_value();

@@ -19,11 +19,6 @@ struct StreamTableEntry {
                         (uses_origin && link.CarriesFetch(path.origin, path.relay)));
   }
 
-  // After a failed move to a cache. Windows leave thousands of such streams on full relays.
-  void PostponeAbsorption(const Ledger& ledger) {
-    if (ledger.config().cache_windows) next_absorption_time = ledger.now() + 10s;
-  }
-
   std::unique_ptr<PlannedStream> stream;
   StreamPath path;
   uint64_t title_version = 0;
@@ -38,12 +33,20 @@ struct StreamTableEntry {
   // The earliest times of the next background attempts.
   LedgerTime next_repair_time{};
   LedgerTime next_replan_time{};
+  // Of a move from an origin to a cache on the same relay, and to one on another.
   LedgerTime next_absorption_time{};
+  LedgerTime next_relay_move_time{};
   LedgerTime next_scene_upgrade_time = LedgerTime::max();  // The maximum without scene downgrades.
   // Of a paused stream that has left its window: until then, its resumes are refused for that link.
   LedgerTime next_resume_time{};
   ResourceId awaited_link;
+  std::optional<LedgerTime> upgrade_failure_time;  // For lack of that link; see UpgradeWaiters.
   LedgerTime next_move_time{};  // To another origin, for the sake of a cache fill.
+  // CacheIndex::CountFillChanges when its fills last supplied this reservation, or 0.
+  uint64_t supplied_change_count = 0;
+  // Of a cache fill; see CachePolicy::KeepCopy and CachePolicy::DisplaceCopy.
+  LedgerTime kept_until{};
+  LedgerTime displaced_until{};
   // Since when its cache fill cannot supply its whole schedule, and no origin has capacity for it.
   LedgerTime fill_shortage_time = LedgerTime::max();
 };
@@ -105,6 +108,8 @@ class StreamTable {
   void HoldReplacedLoad(StreamId replaced_id, const PlannedStream& successor);
   // Sets a reservation that is already in the log.
   void RestoreReservation(StreamId id, Reservation reservation);
+  void SetFillProgress(StreamId id, FillProgress progress);
+  void SetFillDisplaced(StreamId id, bool is_displaced);
   // Sets the link in the ledger, with the claims of the present streams.
   void SetSharedLink(SharedLinkIndex index, LinkScope scope);
 

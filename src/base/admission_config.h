@@ -35,11 +35,7 @@ struct AdmissionConfig {
   // The lowest quality (0 is the top) at which a new stream may start for lack of capacity.
   int max_initial_rendition = 0;
   // The fraction of a relay's buffer that may cache popular and pinned titles.
-  double max_cache_fraction = 0.5;
-  // Relays cache sliding windows of the titles that are too long for them, which lets a release of
-  // any length reach its whole audience. It is off until the fault matrices have run with it; turn
-  // it on if releases exceed the cache. See journal/cache-windows.md.
-  bool cache_windows = false;
+  double max_cache_fraction = 0.75;
   // A node gets no new streams while its pb::NodeMessage::cpu_load exceeds this. 1 is no limit.
   double max_cpu_load = 0.8;
   // A shard with fewer streams ignores max_cpu_load. They need about one core, so a high load then

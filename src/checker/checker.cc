@@ -5,6 +5,7 @@
 #include "checker/drop_statistics.h"
 #include "checker/viewer_checker.h"
 #include "checker/viewer_statistics.h"
+#include "checker/window_checker.h"
 
 namespace wavelength {
 
@@ -15,6 +16,7 @@ HistoryReport CheckHistory(History history) {
   CheckViewers(history, audit, report);
   ComputeViewerStatistics(history, audit, report);
   CheckCapacity(history, report);
+  CheckWindows(history, report);
   ComputeDropStatistics(history, audit, report);
   return report;
 }

@@ -36,6 +36,7 @@ class ReservedSchedules {
   // of the `interval` that contains each.
   ReservedRates SampleRates(std::span<const Duration> times, Duration interval = 1us) const;
   BurstSizes ComputeBurstSizes() const;
+  const Polyline& send_points() const { return send_.points; }
 
  private:
   // Without a schedule, a hop has no points.

@@ -42,6 +42,7 @@ class PlanGenerator {
     plan_.model.cold_cache_viewer_fraction = ChooseOption({0.0, 0.2});
     if (profile == kStarvation) DrawStarvations();
     plan_.model.replacing_seek_fraction = ChooseOption({0.0, 0.0, 0.3});
+    if (random_.DrawBernoulli(0.15)) DrawRelease();
     return std::move(plan_);
   }
 
@@ -142,6 +143,16 @@ class PlanGenerator {
                                   .action = ChooseOption({MassAction::kPause, MassAction::kSeek}),
                                   .pause_duration = 3s});
     }
+  }
+
+  // Most viewers play a title that exceeds a slot of the caches, so relays cache windows of it.
+  // The positions of bookmarks and seeks span a few cohorts, or all of the title.
+  void DrawRelease() {
+    scenario_.catalog.title_count = DrawInteger(1, 2);
+    scenario_.catalog.duration = {15min, 20min};
+    scenario_.topology.relay_buffer = ChooseOption({432_MiB, 512_MiB});
+    scenario_.admission.max_cache_fraction = AdmissionConfig().max_cache_fraction;
+    scenario_.load->max_position = ChooseOption({0.15, 0.9});
   }
 
   // A store or node that is always slow is a lasting fault, to which the drawn ones add.

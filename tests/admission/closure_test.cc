@@ -292,7 +292,10 @@ class CachedViewerTest : public testing::Test {
     network_.RunFor(2s);
   }
 
-  TestNetwork network_{{.relay_count = 2, .origin_egress = 100_Mbps, .relay_buffer = 512_MiB},
+  TestNetwork network_{{.admission = {.max_cache_fraction = 0.5},
+                        .relay_count = 2,
+                        .origin_egress = 100_Mbps,
+                        .relay_buffer = 512_MiB},
                        MakeTitles({2_Mbps, 2_Mbps})};
 };
 

@@ -1,6 +1,8 @@
 // Relays cache windows of a title that exceeds their buffers.
 #include <gmock/gmock.h>
 
+#include <ranges>
+
 #include "smoothing/polyline.h"
 #include "tests/admission/reference_ledger.h"
 
@@ -23,6 +25,13 @@ Polyline DecodePolyline(const pb::Polyline& message) {
 
 class WindowTest : public testing::Test {
  protected:
+  explicit WindowTest(Bytes relay_buffer = 1_GiB)
+      : network({.relay_count = 6,
+                 .origin_egress = 150_Mbps,
+                 .relay_egress = 1_Gbps,
+                 .relay_buffer = relay_buffer},
+                GetLongTitles()) {}
+
   // Returns the number of refusals.
   int PlayRelease(int play_count, Duration interval) {
     int refusal_count = 0;
@@ -105,12 +114,13 @@ class WindowTest : public testing::Test {
     EXPECT_TRUE(ReferenceLedger(network).FitsCapacity());
   }
 
-  TestNetwork network{{.admission = {.cache_windows = true},
-                       .relay_count = 6,
-                       .origin_egress = 150_Mbps,
-                       .relay_egress = 1_Gbps,
-                       .relay_buffer = 1_GiB},
-                      GetLongTitles()};
+  TestNetwork network;
+};
+
+// The caches cannot hold the lowest rendition of every position.
+class SmallWindowTest : public WindowTest {
+ protected:
+  SmallWindowTest() : WindowTest(256_MiB) {}
 };
 
 TEST_F(WindowTest, AdmitsAReleaseThatExceedsTheOriginsAndTheCache) {
@@ -140,6 +150,59 @@ TEST_F(WindowTest, SuppliesSuccessiveCohortsThroughPausesAndSeeks) {
     CheckWindows();
   }
   EXPECT_EQ(FindViewers().size(), 300);
+}
+
+TEST_F(WindowTest, EverySeekAndLateResumeStartsAtOnceOnFullOrigins) {
+  PlayRelease(600, 25ms);
+  while (!GetRefusalReason(network.PlayTitle(1, network.MakeRequest(1000s)))) {
+  }
+  std::vector<StreamId> ids = FindViewers();
+  std::erase_if(ids, [&](StreamId id) { return network.log.at(id).cohort_span_us() == 0; });
+  ASSERT_GE(ids.size(), 450);
+  const std::span paused_ids = std::span(ids).subspan(400, 50);
+  for (const StreamId id : paused_ids) {
+    network.ConfirmOutcome(network.planner.PauseStream(network.ReportProgress(id), network.now));
+  }
+  const auto expect_start = [&](StreamId id, const PlanOutcome& outcome) {
+    ASSERT_EQ(GetRefusalReason(network.ConfirmOutcome(outcome)), std::nullopt);
+    EXPECT_EQ(network.planner.SummarizeStream(id).state, pb::STREAM_ADMITTED);
+    EXPECT_LT(network.planner.SummarizeStream(id).startup_delay, 3s);
+  };
+  for (const StreamId id : std::span(ids).first(400)) {
+    const Duration position = FromSeconds(network.random.DrawUniform(0, 2200));
+    expect_start(id, network.planner.SeekStream(id, position, network.now));
+    network.RunFor(700ms);
+  }
+  for (const StreamId id : paused_ids) {
+    expect_start(id, network.planner.ContinueStream(network.ReportProgress(id), {}, network.now));
+    network.RunFor(700ms);
+  }
+  network.RunFor(2s);
+  EXPECT_THAT(network.FindStreamsInState(pb::STREAM_SUSPENDED), testing::IsEmpty());
+  CheckWindows();
+}
+
+TEST_F(SmallWindowTest, ASeekThatNoLinkCanCarryIsRefusedAndLeavesTheStreamPlaying) {
+  PlayRelease(1000, 10ms);
+  ASSERT_GT(CountCachedViewers(), 700);
+  std::optional<StreamId> refused_id;
+  for (const StreamId id : FindViewers()) {
+    const std::string former = network.log.at(id).SerializeAsString();
+    const Duration position = FromSeconds(network.random.DrawUniform(100, 2200));
+    const PlanOutcome outcome = network.planner.SeekStream(id, position, network.now);
+    if (!GetRefusalReason(network.ConfirmOutcome(outcome))) {
+      ASSERT_EQ(network.planner.SummarizeStream(id).state, pb::STREAM_ADMITTED);
+      continue;
+    }
+    refused_id = id;
+    pb::Reservation reservation;
+    network.planner.WriteReservation(id, reservation);
+    ASSERT_EQ(reservation.SerializeAsString(), former);
+  }
+  ASSERT_TRUE(refused_id);
+  for (NodeIndex origin = 0; origin < 3; ++origin) network.SetLimit({origin}, 90_Mbps);
+  network.RunFor(20s);
+  EXPECT_THAT(network.FindStreamsInState(pb::STREAM_SUSPENDED), testing::IsEmpty());
 }
 
 TEST_F(WindowTest, ViewersOfAFailedRelayContinueFromTheWindowsOfTheirBackups) {
@@ -183,6 +246,36 @@ TEST_F(WindowTest, WindowsAreEvictedAfterTheirViewers) {
   }
   network.RunFor(130s);
   EXPECT_THAT(network.log, testing::IsEmpty());
+}
+
+TEST(WindowDisplacementTest, ALargerCohortTakesTheSlotsOfASmallOne) {
+  const TitleList titles =
+      GenerateTitles({.title_count = 4, .min_duration = 40min, .max_duration = 40min}).value();
+  TestNetwork network({.relay_count = 2, .origin_egress = 300_Mbps, .relay_buffer = 1280_MiB},
+                      titles);
+  const auto play_title = [&](size_t title_index, int count) {
+    for (int index = 0; index < count; ++index) {
+      ASSERT_FALSE(GetRefusalReason(network.PlayTitle(title_index, network.MakeRequest(600s))));
+    }
+    network.RunFor(60s);
+  };
+  const auto find_streams = [&](size_t title_index, bool is_cache_fill) {
+    return network.FindStreams([&](const StreamSummary& summary) {
+      return summary.title == network.titles[title_index].get() &&
+             summary.is_cache_fill == is_cache_fill;
+    });
+  };
+  for (size_t title_index = 0; title_index < 3; ++title_index) play_title(title_index, 110);
+  for (const StreamId id : find_streams(1, false) | std::views::drop(10)) {
+    network.ConfirmOutcome(network.planner.EndStream(id, pb::CAUSE_STOP, network.now));
+  }
+  ASSERT_EQ(find_streams(1, true).size(), 4);
+  play_title(3, 110);
+  network.RunFor(60s);
+  EXPECT_THAT(find_streams(1, true), testing::IsEmpty());
+  EXPECT_EQ(find_streams(1, false).size(), 10);
+  for (const size_t title_index : {0, 2, 3}) EXPECT_EQ(find_streams(title_index, true).size(), 4);
+  EXPECT_THAT(network.FindDowngradedStreams(), testing::IsEmpty());
 }
 
 }  // namespace

@@ -12,8 +12,6 @@ namespace {
 // How far a relay's writes can be behind the reserved schedule.
 constexpr Duration kMaxSendLag = kStartTolerance + kAmpleBufferWriteInterval;
 
-constexpr Duration kWindowCatchUpTime = 30s;
-
 Bytes GetFillEndOffset(const PlannedStream& fill) {
   return ComputeEndOffset(fill.ladder, fill.reservation.splices.back());
 }
@@ -26,15 +24,6 @@ LedgerTime ComputePlannedTime(const PlannedStream& fill, Bytes offset) {
     return plan.clock_origin + start_clock + (offset - start_offset) / plan.fill_rate;
   }
   return plan.clock_origin + FindLastTimeAtOffset(fill.window_schedule->head, offset - 1_B);
-}
-
-Duration ComputeLag(const PlannedStream& fill) {
-  const std::optional<FillProgress>& progress = fill.fill_progress;
-  if (!progress) return 0s;
-  // A window whose buffer is full waits for its next byte.
-  const Bytes offset = progress->offset + (fill.window_schedule ? 1_B : 0_B);
-  const Duration lag = progress->time - ComputePlannedTime(fill, offset);
-  return lag > kStartTolerance ? lag : 0s;
 }
 
 // The time from which `fill` cannot be overtaken by a send schedule of `reservation`.
@@ -76,6 +65,12 @@ bool SuppliesSplice(const PlannedStream& fill, const PlannedStream& stream,
   // Scene downgrades have a long prefix, most of which is past the safe time.
   const Duration end_clock = std::max(clock, safe_time - reservation.clock_origin);
   if (send->EvaluateOffset(end_clock) < splice.stream_offset) return true;
+  // The present point decides most calls, without a list of the schedule's points.
+  const Bytes present_offset = send->EvaluateOffset(clock);
+  if (present_offset >= splice.stream_offset) {
+    if (!arrives_by(std::min(present_offset, end_offset), now)) return false;
+    if (end_clock == clock) return true;
+  }
   Polyline points = ClipPolyline(send->ListPoints(std::max(clock, last_clock)), clock);
   const auto last = std::ranges::find_if(points, [&](SchedulePoint point) {
     return point.time >= end_clock || point.offset > end_offset;
@@ -89,6 +84,15 @@ bool SuppliesSplice(const PlannedStream& fill, const PlannedStream& stream,
 }
 
 }  // namespace
+
+Duration ComputeLag(const PlannedStream& fill) {
+  const std::optional<FillProgress>& progress = fill.fill_progress;
+  if (!progress) return 0s;
+  // A window whose buffer is full waits for its next byte.
+  const Bytes offset = progress->offset + (fill.window_schedule ? 1_B : 0_B);
+  const Duration lag = progress->time - ComputePlannedTime(fill, offset);
+  return lag > kStartTolerance ? lag : 0s;
+}
 
 SchedulePoint ComputeFillPosition(const PlannedStream& fill, LedgerTime time) {
   const Reservation& plan = fill.reservation;
@@ -151,6 +155,22 @@ const PlannedStream* CachedCopy::FindFill(uint32_t rendition) const {
   return fill == fills.end() ? nullptr : *fill;
 }
 
+Bytes CachedCopy::SumSizes() const {
+  Bytes size;
+  for (const PlannedStream* fill : fills) size += fill->reservation.relay_buffer_size;
+  return size;
+}
+
+void CacheIndex::RecordFillChange(NodeIndex relay) {
+  if (relay >= relays_.size()) relays_.resize(relay + 1);
+  ++relays_[relay].change_count;
+}
+
+bool CacheIndex::HasWindows(uint64_t title_version) const {
+  const CopiesByCohort& cohorts = GetCopies(title_version);
+  return !cohorts.empty() && !cohorts.rbegin()->first.is_whole();
+}
+
 void CacheIndex::UpdateCopy(const PlannedStream& stream, NodeIndex relay, auto update) {
   CopiesByCohort& cohorts = copies_by_title_[stream.title_version()];
   CopiesByRelay& copies = cohorts[stream.reservation.cohort];
@@ -171,14 +191,19 @@ void CacheIndex::CountReservation(const PlannedStream& stream, int sign) {
   if (!reservation.has_path()) return;
   const StreamPath& path = reservation.path;
   if (reservation.is_cached()) {
-    const auto count_user = [sign](CachedCopy& copy) { copy.user_count += sign; };
+    const auto count_user = [&](CachedCopy& copy) {
+      copy.user_count += sign;
+      if (reservation.send) copy.playing_user_count += sign;
+    };
     UpdateCopy(stream, path.relay, [&](CachedCopy& copy) {
       count_user(copy);
       copy.reader_count += sign;
     });
     if (path.backup_relay) UpdateCopy(stream, *path.backup_relay, count_user);
   } else if (reservation.is_cache_fill()) {
-    cached_sizes_[path.relay] += reservation.relay_buffer_size * sign;
+    RecordFillChange(path.relay);
+    relays_[path.relay].cached_size += reservation.relay_buffer_size * sign;
+    if (reservation.rendition() + 1 == stream.ladder.size()) relays_[path.relay].copy_count += sign;
     UpdateCopy(stream, path.relay, [&](CachedCopy& copy) {
       std::erase(copy.fills, &stream);
       if (sign > 0) copy.fills.push_back(&stream);
@@ -257,9 +282,17 @@ NodeList CacheIndex::ListRelaysWithCopy(const PlannedStream& stream, const Reser
   return relays;
 }
 
-Bytes CacheIndex::GetCachedSize(NodeIndex relay) const {
-  const auto size = cached_sizes_.find(relay);
-  return size == cached_sizes_.end() ? 0_B : size->second;
+std::vector<const PlannedStream*> CacheIndex::ListCohortFills(const PlannedStream& stream,
+                                                              uint32_t rendition) const {
+  std::vector<const PlannedStream*> fills;
+  for (const auto& [cohort, copies] : GetCopies(stream.title_version())) {
+    if (!IsInCohort(stream, stream.reservation, cohort, ledger_.now())) continue;
+    for (const auto& [relay, copy] : copies) {
+      if (!std::ranges::binary_search(stream.region->relays, relay)) continue;
+      if (const PlannedStream* fill = copy.FindFill(rendition)) fills.push_back(fill);
+    }
+  }
+  return fills;
 }
 
 const PlannedStream* CacheIndex::FindUsableFill(const PlannedStream& stream,
@@ -269,7 +302,7 @@ const PlannedStream* CacheIndex::FindUsableFill(const PlannedStream& stream,
   if (const PlannedStream* fill = FindUsableFill(stream, reservation, relay, own_cohort))
     return fill;
   for (const auto& [cohort, copies] : GetCopies(stream.title_version())) {
-    if (cohort == own_cohort) continue;
+    if (cohort == own_cohort || !copies.contains(relay)) continue;
     if (const PlannedStream* fill = FindUsableFill(stream, reservation, relay, cohort)) return fill;
   }
   return nullptr;
@@ -302,8 +335,6 @@ Duration CacheIndex::ComputeFillDelay(const PlannedStream& stream, uint32_t keyf
   const KeyframeTable& keyframes = stream.ladder[lowest].keyframes();
   const StreamPath& path = stream.reservation.path;
   const Cohort cohort = stream.reservation.cohort;
-  const Reservation start{.stopped_position = {keyframes[keyframe_index].time, 0_B}};
-  if (!IsInCohort(stream, start, cohort, ledger_.now())) return kWindowCatchUpTime;
   Duration delay{};
   for (const NodeIndex relay : {path.relay, path.backup_relay.value_or(path.relay)}) {
     const CachedCopy* copy = FindCopy(stream.title_version(), relay, cohort);

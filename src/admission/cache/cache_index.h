@@ -10,6 +10,10 @@ namespace wavelength {
 // The multiple of a rendition's mean rate below which the startups of most streams overtake a fill.
 inline constexpr double kMinFillSpeed = 2.5;
 
+inline bool ReadsWindow(const Reservation& reservation) {
+  return reservation.is_cached() && !reservation.cohort.is_whole();
+}
+
 // The planned position of the cache fill at `time`.
 SchedulePoint ComputeFillPosition(const PlannedStream& fill, LedgerTime time);
 // When the relay has the fill's rendition up to `offset` of that rendition, if the fill falls no
@@ -21,6 +25,8 @@ LedgerTime ComputeSteadyTime(const PlannedStream& window);
 // A stream that reads the cohort's windows already may be slightly outside.
 bool IsInCohort(const PlannedStream& stream, const Reservation& reservation, Cohort cohort,
                 LedgerTime now);
+// By how much the fill was behind its plan at its last report, if by more than the tolerance.
+Duration ComputeLag(const PlannedStream& fill);
 // By its relay's last report, or by its plan before the first report.
 bool IsFillComplete(const PlannedStream& fill, LedgerTime now);
 // Continues the fill at `rate`, from the bytes that its relay has.
@@ -29,10 +35,12 @@ Reservation DraftFillAtRate(const PlannedStream& fill, Rate rate, LedgerTime now
 // The fills of one title on one relay for one cohort.
 struct CachedCopy {
   const PlannedStream* FindFill(uint32_t rendition) const;
+  Bytes SumSizes() const;  // Of the fills' buffers.
 
   std::vector<const PlannedStream*> fills;
   int64_t user_count = 0;    // Streams that read from it, or would after a failover.
   int64_t reader_count = 0;  // The former.
+  int64_t playing_user_count = 0;
   LedgerTime last_use_time{};
 };
 
@@ -44,8 +52,17 @@ class CacheIndex {
 
   // Adds the stream's reservation with `sign`, which is 1 or -1.
   void CountReservation(const PlannedStream& stream, int sign);
+  // Records that a fill on `relay` may no longer supply its users.
+  void RecordFillChange(NodeIndex relay);
+  // While this stays the same, a playing stream on `path` that its fills supply remains supplied.
+  // It is never 0.
+  uint64_t CountFillChanges(const StreamPath& path) const {
+    return 1 + GetRelay(path.relay).change_count +
+           GetRelay(path.backup_relay.value_or(kNoNode)).change_count;
+  }
 
   bool HasCopies(uint64_t title_version) const { return copies_by_title_.contains(title_version); }
+  bool HasWindows(uint64_t title_version) const;
   std::vector<const PlannedStream*> ListFills() const;
   const CachedCopy* FindCopy(uint64_t title_version, NodeIndex relay, Cohort cohort = {}) const;
   const CachedCopy& GetCopy(const PlannedStream& fill) const {
@@ -61,7 +78,11 @@ class CacheIndex {
   // The same for every cohort that `reservation` is in.
   NodeList ListRelaysWithCopy(const PlannedStream& stream, const Reservation& reservation,
                               const Region& region) const;
-  Bytes GetCachedSize(NodeIndex relay) const;
+  // The fills of `rendition` in the stream's region for every cohort that the stream is in.
+  std::vector<const PlannedStream*> ListCohortFills(const PlannedStream& stream,
+                                                    uint32_t rendition) const;
+  Bytes GetCachedSize(NodeIndex relay) const { return GetRelay(relay).cached_size; }
+  int CountCopies(NodeIndex relay) const { return GetRelay(relay).copy_count; }
 
   // The fill of reservation.rendition() on `relay`, if one copy there supplies every unsent byte in
   // time; otherwise null. The copy must also have the lowest rendition, which a capacity drop or a
@@ -82,22 +103,31 @@ class CacheIndex {
   }
 
   // How long until the relay and the backup relay of a cached stream can start its lowest rendition
-  // at `keyframe_index` without its overtaking their fills later. 0 if they can now. For a position
-  // outside the stream's window, it is the time in which a new window usually catches up.
+  // at `keyframe_index` without its overtaking their fills later. 0 if they can now. The stream's
+  // cohort must contain that position.
   Duration ComputeFillDelay(const PlannedStream& stream, uint32_t keyframe_index) const;
 
  private:
   using CopiesByRelay = boost::container::flat_map<NodeIndex, CachedCopy>;
-  using CopiesByCohort = std::map<Cohort, CopiesByRelay>;
+  using CopiesByCohort = boost::container::flat_map<Cohort, CopiesByRelay>;
 
+  struct RelayCache {
+    Bytes cached_size;
+    int copy_count = 0;
+    uint64_t change_count = 0;
+  };
+
+  RelayCache GetRelay(NodeIndex relay) const {
+    return relay < relays_.size() ? relays_[relay] : RelayCache();
+  }
   const CopiesByCohort& GetCopies(uint64_t title_version) const;
   void UpdateCopy(const PlannedStream& stream, NodeIndex relay, auto update);
   const PlannedStream* FindUsableFill(const PlannedStream& stream, const Reservation& reservation,
                                       NodeIndex relay, Cohort cohort) const;
 
   const Ledger& ledger_;
-  std::map<uint64_t, CopiesByCohort> copies_by_title_;
-  boost::container::flat_map<NodeIndex, Bytes> cached_sizes_;
+  boost::container::flat_map<uint64_t, CopiesByCohort> copies_by_title_;
+  std::vector<RelayCache> relays_;  // By node index.
 };
 
 // Whether one origin's path to the relay of `stream` has room for every user of its title's copies.

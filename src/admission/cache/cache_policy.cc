@@ -3,8 +3,9 @@
 #include <algorithm>
 #include <ranges>
 
-#include "admission/cache/copy_size.h"
+#include "admission/cache/audience_index.h"
 #include "admission/cache/seek_copies.h"
+#include "admission/cache/window_acceleration.h"
 #include "admission/ledger/resource_usage.h"
 #include "admission/replanning/fill_shedder.h"
 
@@ -12,27 +13,21 @@ namespace wavelength {
 namespace {
 
 constexpr Duration kMaintenanceInterval = 200ms;
-constexpr Duration kRequestCountHalfLife = 5min;
 constexpr Duration kIdleCopyLifetime = 2min;
-// Fills have priority over plays, so a title that is no longer requested gets no more copies.
-constexpr Duration kDemandTimeout = 10s;
-
-// A title is popular once its recent requests would take this fraction of its origins' links.
-constexpr double kPopularLinkFraction = 0.25;
-// With fewer requests, two copies cost more than they save.
-constexpr int64_t kMinPopularRequestCount = 8;
-// A region gets one more copy for each such fraction of a relay's egress that the requests need.
-constexpr double kEgressFractionPerCopy = 0.15;
-// The same for a title whose requests exceed its origins' links.
-constexpr double kEgressFractionPerPremiereCopy = 0.03;
+// An idle window keeps taking origin rate, so it lives only as long as a new one needs to catch up.
+constexpr Duration kIdleWindowLifetime = kWindowCatchUpTime;
+// Each exceeds the time in which its effect is due: the next ranking of the cohorts, and the moves
+// of a copy's users.
+constexpr Duration kKeepDuration = 3s;
+constexpr Duration kDisplacementDuration = 30s;
+// Bounds the memory of the cached results, which a large catalog would otherwise grow.
+constexpr size_t kMaxWindowSizeCount = 100'000;
 
 // The fills of one title on all relays together take about this fraction of each link.
 constexpr double kFillLinkFraction = 0.2;
 // A link that permits less cannot play the rendition.
 constexpr double kMinPinnedFillSpeed = kFillLinkFraction;
 constexpr double kMaxFillSpeed = 30;
-
-Rate GetTopRate(const PlacedTitle& title) { return title.title->renditions()[0].mean_rate(); }
 
 bool IsLowestRendition(const PlannedStream* fill) {
   return fill->reservation.rendition() + 1 == fill->ladder.size();
@@ -48,41 +43,22 @@ Rate ComputeNeededRate(const PlannedStream& fill, LedgerTime now) {
 }  // namespace
 
 void CachePolicy::SetTitlePinned(std::shared_ptr<const PlacedTitle> title, bool is_pinned) {
-  std::erase_if(pinned_titles_,
-                [&](const auto& entry) { return entry.second->title->id() == title->title->id(); });
+  UnpinTitle(title->title->id());
   if (is_pinned) pinned_titles_.emplace(title->title->version(), title);
 }
 
-void CachePolicy::ClearTitleDemand(std::string_view title_id) {
+void CachePolicy::UnpinTitle(std::string_view title_id) {
   std::erase_if(pinned_titles_,
                 [&](const auto& entry) { return entry.second->title->id() == title_id; });
-  std::erase_if(popular_titles_,
-                [&](const auto& entry) { return entry.second.title->title->id() == title_id; });
 }
 
-void CachePolicy::CountRequest(const PlannedStream& stream, uint64_t retrying_viewer_key) {
-  if (ledger_.config().cache_windows) return;
-  if (retrying_viewer_key != 0) {
-    const uint64_t hash = DeriveSeed(retrying_viewer_key, stream.title_version());
-    if (std::exchange(unadmitted_requests_[hash % unadmitted_requests_.size()], hash) == hash)
-      return;
-  }
-  const DemandKey key{stream.title_version(), stream.region->index};
-  const int64_t count = ++request_counts_[key];
-  if (count < kMinPopularRequestCount || ledger_.config().max_cache_fraction <= 0) return;
-  const PopularTitle popular{{stream.title, stream.region}, ledger_.now()};
-  if (IsPopular(popular, count) && popular_titles_.insert_or_assign(key, popular).second) {
-    AddCopies(popular, ComputeCopyCount(popular, count));
-  }
-}
-
-Rate CachePolicy::SumOriginLimits(const CopyTarget& popular) {
-  if (popular.region->relays.empty()) return {};
-  const NodeList origins = ledger_.topology().FindOrigins(*popular.title);
+Rate CachePolicy::SumOriginLimits(const CopyTarget& target) {
+  if (target.region->relays.empty()) return {};
+  const NodeList origins = ledger_.topology().FindOrigins(*target.title);
   Rate sum;
   for (const NodeIndex origin : origins) {
     Rate limit(ledger_.GetLimit({origin, ResourceKind::kEgress}));
-    for (LedgerResource* link : ledger_.ListSharedLinks(popular.region->relays.front())) {
+    for (LedgerResource* link : ledger_.ListSharedLinks(target.region->relays.front())) {
       if (!link->scope->Contains(origin)) continue;
       // Relays that are not behind the link are assumed to have one like it.
       const Rate rate = Rate(ledger_.GetLimit(link->id)) * ledger_.topology().relay_count() /
@@ -96,33 +72,14 @@ Rate CachePolicy::SumOriginLimits(const CopyTarget& popular) {
   return sum;
 }
 
-bool CachePolicy::IsPopular(const PopularTitle& popular, int64_t request_count) {
-  // The other regions are assumed to have the same demand.
-  return GetTopRate(*popular.title) * request_count * ledger_.topology().regions().size() >=
-         SumOriginLimits(popular).ScaleBy(kPopularLinkFraction);
-}
-
-void CachePolicy::DecayRequestCounts() {
-  for (auto& [key, count] : request_counts_) count /= 2;
-  std::erase_if(popular_titles_, [&](const auto& entry) {
-    return !IsPopular(entry.second, 2 * request_counts_[entry.first]);
-  });
-  erase_if(request_counts_, [](const auto& entry) { return entry.second == 0; });
-}
-
 void CachePolicy::MaintainFills(std::vector<StreamChange>& changes) {
   const LedgerTime now = ledger_.now();
   if (now < next_maintenance_time_) return;
   next_maintenance_time_ = now + kMaintenanceInterval;
-  if (now >= next_decay_time_) {
-    next_decay_time_ = now + kRequestCountHalfLife;
-    DecayRequestCounts();
+  if (window_sizes_.size() + spans_.size() > kMaxWindowSizeCount) {
     window_sizes_.clear();
+    spans_.clear();
   }
-  std::erase_if(popular_titles_, [&](const auto& entry) {
-    return now - entry.second.last_request_time > kIdleCopyLifetime;
-  });
-
   MarkDisplacedCopies(ledger_, streams_, pinned_titles_);
   RetireFills(changes);
   AccelerateSlowFills(changes);
@@ -138,18 +95,14 @@ std::vector<CachePolicy::TitleDemand> CachePolicy::ListDemands() {
   std::map<DemandKey, TitleDemand> demands;
   for (const auto& [version, title] : pinned_titles_) {
     for (const auto& [name, region] : ledger_.topology().regions()) {
-      demands[{version, region.index}] = {{{title, &region}}, region.relays.size()};
+      demands[{version, region.index}] = {{title, &region}, region.relays.size()};
     }
-  }
-  for (const auto& [key, popular] : popular_titles_) {
-    if (ledger_.now() - popular.last_request_time > kDemandTimeout) continue;
-    demands.insert({key, {popular, ComputeCopyCount(popular, request_counts_[key])}});
   }
   for (const PlannedStream* fill : streams_.cache().ListFills()) {
     if (fill->window_schedule) continue;
     const CachedCopy& copy = streams_.cache().GetCopy(*fill);
     TitleDemand& demand = demands[{fill->title_version(), fill->region->index}];
-    if (!demand.popular.title) demand.popular = {{fill->title, fill->region}};
+    if (!demand.target.title) demand.target = {fill->title, fill->region};
     if (fill == copy.fills.front()) demand.user_count += copy.user_count;
     // The viewers of a title that is no longer requested still need a backup.
     if (demand.user_count > 0) demand.copy_count = std::max<size_t>(demand.copy_count, 2);
@@ -163,12 +116,13 @@ std::vector<CachePolicy::TitleDemand> CachePolicy::ListDemands() {
 void CachePolicy::SupplyDemands(std::vector<StreamChange>& changes) {
   const std::vector<TitleDemand> demands = ListDemands();
   ledger_.ClearSeekReserves();
+  for (const auto& [origin, rate] : window_seek_rates_) ledger_.AddSeekReserve({origin}, rate);
   for (const TitleDemand& demand : demands) {
-    SeekCopies(ledger_, streams_, *demand.popular.title, *demand.popular.region).ReserveCapacity();
+    SeekCopies(ledger_, streams_, *demand.target.title, *demand.target.region).ReserveCapacity();
   }
   std::map<NodeIndex, uint64_t> waiting_titles;  // By origin, the first that lacked its capacity.
   for (const TitleDemand& demand : demands) {
-    const PlacedTitle& title = *demand.popular.title;
+    const PlacedTitle& title = *demand.target.title;
     const NodeList origins = ledger_.topology().FindOrigins(title);
     const auto has_other_waiting_title = [&](NodeIndex origin) {
       const auto entry = waiting_titles.find(origin);
@@ -176,14 +130,14 @@ void CachePolicy::SupplyDemands(std::vector<StreamChange>& changes) {
     };
     if (std::ranges::any_of(origins, has_other_waiting_title)) continue;
 
-    const Rate origin_rate = SumOriginLimits(demand.popular) / ledger_.topology().regions().size();
-    std::set<ResourceId> full_links = AddCopies(demand.popular, demand.copy_count);
-    full_links.merge(SeekCopies(ledger_, streams_, title, *demand.popular.region)
+    const Rate origin_rate = SumOriginLimits(demand.target) / ledger_.topology().regions().size();
+    std::set<ResourceId> full_links = AddCopies(demand.target, demand.copy_count);
+    full_links.merge(SeekCopies(ledger_, streams_, title, *demand.target.region)
                          .AccelerateFills(placer_, origin_rate, changes));
     // A protected stream is a user of two copies.
     if (full_links.empty() || GetTopRate(title) * demand.user_count / 2 < origin_rate) continue;
     for (const NodeIndex origin : origins) waiting_titles.emplace(origin, title.title->version());
-    AwaitFillLinks(demand.popular, full_links, origin_rate);
+    AwaitFillLinks(demand.target, full_links, origin_rate);
   }
 }
 
@@ -199,29 +153,14 @@ void CachePolicy::AwaitFillLinks(const CopyTarget& target, const std::set<Resour
   for (const NodeIndex origin : ledger_.topology().FindOrigins(*target.title)) await_link({origin});
 }
 
-size_t CachePolicy::ComputeCopyCount(const PopularTitle& popular, int64_t request_count) {
-  Rate demand = GetTopRate(*popular.title) * request_count;
-  const double egress_fraction =
-      demand * ledger_.topology().regions().size() > SumOriginLimits(popular)
-          ? kEgressFractionPerPremiereCopy
-          : kEgressFractionPerCopy;
-  size_t copy_count = 1;  // For the backups.
-  for (const NodeIndex relay : popular.region->relays) {
-    if (demand <= Rate()) break;
-    demand -= Rate(ledger_.GetLimit({relay, ResourceKind::kEgress})).ScaleBy(egress_fraction);
-    ++copy_count;
-  }
-  return copy_count;
-}
-
-std::set<ResourceId> CachePolicy::AddCopies(const PopularTitle& popular, size_t copy_count) {
+std::set<ResourceId> CachePolicy::AddCopies(const CopyTarget& target, size_t copy_count) {
   if (copy_count == 0) return {};
   // The relays that have a copy come first, and then those that cache least.
   std::vector<std::pair<Bytes, NodeIndex>> relays;
-  for (const NodeIndex relay : popular.region->relays) {
+  for (const NodeIndex relay : target.region->relays) {
     if (!ledger_.topology().IsUp(relay)) continue;
     const bool has_copy =
-        streams_.cache().FindCopy(popular.title->title->version(), relay) != nullptr;
+        streams_.cache().FindCopy(target.title->title->version(), relay) != nullptr;
     relays.emplace_back(has_copy ? Bytes(-1) : streams_.cache().GetCachedSize(relay), relay);
   }
   std::ranges::sort(relays);
@@ -229,28 +168,32 @@ std::set<ResourceId> CachePolicy::AddCopies(const PopularTitle& popular, size_t 
   size_t missing_count = 0;
   Rate missing_rate;
   for (const NodeIndex relay : std::views::values(relays)) {
-    const PlacementFailure failure = CompleteCopy(popular, relay);
+    const PlacementFailure failure = CompleteCopy(target, relay);
     if (!failure && --copy_count == 0) break;
     if (!IsOriginShortage(failure, relay)) continue;
     full_links.insert(*failure->resource);
-    if (missing_count++ == 0) missing_rate = ChooseFillRate(popular, relay, 0);
+    if (missing_count++ == 0) missing_rate = ChooseFillRate(target, relay, 0);
   }
-  // A fill serves more viewers than the streams that would take its capacity on the origin link.
-  // If they hold less than one fill needs, it waits for other fills, and they keep the remainder.
-  std::set<ResourceId> awaited_links = full_links;
-  std::erase_if(awaited_links, [&](ResourceId link) {
-    return ComputeViewerLoad(link) < GetTopRate(*popular.title).ScaleBy(kMinFillSpeed);
-  });
   // The fill of the lowest rendition is slower than that of the top.
-  AwaitFillLinks(popular, awaited_links, missing_rate * 2 * std::min(missing_count, copy_count));
+  AwaitViewerLinks(target, full_links, missing_rate * 2 * std::min(missing_count, copy_count));
   return full_links;
+}
+
+bool CachePolicy::AwaitViewerLinks(const CopyTarget& target, std::set<ResourceId> full_links,
+                                   Rate rate) {
+  std::erase_if(full_links, [&](ResourceId link) {
+    return ComputeViewerLoad(link) < GetTopRate(*target.title).ScaleBy(kMinFillSpeed);
+  });
+  AwaitFillLinks(target, full_links, rate);
+  return !full_links.empty();
 }
 
 Rate CachePolicy::ComputeViewerLoad(ResourceId link) {
   const LedgerResource& resource = ledger_.GetResource(link);
   Rate load = ComputePeakLoad(ledger_, link);
   for (const PlannedStream* fill : streams_.cache().ListFills()) {
-    if (streams_.GetEntry(fill->id).UsesLink(resource)) load -= fill->reservation.fetch_floor;
+    const Reservation& plan = fill->reservation;
+    if (resource.CarriesFetch(plan.path.origin, plan.path.relay)) load -= plan.fetch_floor;
   }
   return load;
 }
@@ -260,7 +203,7 @@ PlacementFailure CachePolicy::CompleteCopy(const CopyTarget& target, NodeIndex r
   const CachedCopy* copy = streams_.cache().FindCopy(title.version(), relay, target.cohort);
   Bytes cached_size = streams_.cache().GetCachedSize(relay);
   std::vector<Reservation> drafts;
-  for (const uint32_t rendition : ListCachedRenditions(*target.title)) {
+  for (const uint32_t rendition : target.ListRenditions()) {
     if (copy != nullptr && copy->FindFill(rendition) != nullptr) continue;
     cached_size += drafts.emplace_back(DraftFill(target, rendition)).relay_buffer_size;
   }
@@ -279,7 +222,7 @@ PlacementFailure CachePolicy::CompleteCopy(const CopyTarget& target, NodeIndex r
       const Rate rate = Rate(ledger_.GetLimit(*failure->resource)).ScaleBy(kFillLinkFraction);
       if (rate >= mean_rate.ScaleBy(kMinPinnedFillSpeed))
         failure = StartFill(target, relay, draft, rate);
-    } else if (failure && ledger_.config().cache_windows && target.cohort.is_whole()) {
+    } else if (failure && !is_pinned && target.cohort.is_whole()) {
       failure = StartFill(target, relay, draft, mean_rate.ScaleBy(kMinFillSpeed));
     }
     if (failure) return failure;
@@ -302,17 +245,64 @@ Rate CachePolicy::ChooseFillRate(const CopyTarget& target, NodeIndex relay, uint
 Bytes CachePolicy::GetFillSize(const PlacedTitle& title, uint32_t rendition, Duration span) {
   const RenditionLadder ladder = title.title->renditions();
   if (span == 0s) return ladder[rendition].size();
-  Bytes& size = window_sizes_[{title.title->version(), rendition, span}];
+  Bytes& size = window_sizes_[{title.title->version(), rendition, span.count()}];
   if (size == 0_B)
     size = WindowBounds(ladder, rendition, span, ledger_.config().byte_scale).buffer_size();
   return size;
 }
 
-Bytes CachePolicy::GetCopySize(const PlacedTitle& title, Duration span) {
+Bytes CachePolicy::GetCopySize(const CopyTarget& target) {
   Bytes size;
-  for (const uint32_t rendition : ListCachedRenditions(title))
-    size += GetFillSize(title, rendition, span);
+  for (const uint32_t rendition : target.ListRenditions()) {
+    size += GetFillSize(*target.title, rendition, target.cohort.span);
+  }
   return size;
+}
+
+std::optional<Duration> CachePolicy::ChooseSpan(const PlacedTitle& title, const Region& region) {
+  Bytes cache_size;
+  for (const NodeIndex relay : region.relays) {
+    cache_size = std::max(cache_size, GetCacheSize(ledger_, relay));
+  }
+  const auto [entry, is_new] = spans_.try_emplace({title.title->version(), cache_size.count()});
+  std::optional<Duration>& span = entry->second;
+  if (!is_new) return span;
+  const auto compute_size = [&](int64_t bin_count) {
+    Bytes size;
+    for (const uint32_t rendition : ListCachedRenditions(title)) {
+      size += GetFillSize(title, rendition, bin_count * Audience::kBinDuration);
+    }
+    return size;
+  };
+  // The margins of a shorter span would exceed what it holds.
+  constexpr int64_t kMinBinCount = 4;
+  const auto bin_counts = std::views::iota(
+      kMinBinCount, std::max(title.title->duration() / Audience::kBinDuration, kMinBinCount) + 1);
+  const auto end = std::ranges::partition_point(bin_counts, [&](int64_t count) {
+    return compute_size(count) <= cache_size / kCacheSlotCount;
+  });
+  const int64_t bin_count = kMinBinCount + std::max<int64_t>(end - bin_counts.begin() - 1, 0);
+  // A title is in at least two cohorts at a time, and a whole copy takes no lasting origin rate.
+  if (compute_size(0) <= std::min(compute_size(bin_count) * 2, cache_size)) {
+    span = 0s;
+  } else if (compute_size(bin_count) <= cache_size) {
+    span = bin_count * Audience::kBinDuration;
+  }
+  return span;
+}
+
+void CachePolicy::KeepCopy(const CachedCopy& copy, const CopyTarget& target) {
+  for (const uint32_t rendition : target.ListRenditions()) {
+    if (const PlannedStream* fill = copy.FindFill(rendition)) {
+      streams_.GetEntry(fill->id).kept_until = ledger_.now() + kKeepDuration;
+    }
+  }
+}
+
+void CachePolicy::DisplaceCopy(const CachedCopy& copy) {
+  for (const PlannedStream* fill : copy.fills) {
+    streams_.GetEntry(fill->id).displaced_until = ledger_.now() + kDisplacementDuration;
+  }
 }
 
 Reservation CachePolicy::DraftFill(const CopyTarget& target, uint32_t rendition) {
@@ -359,12 +349,15 @@ bool CachePolicy::ShouldEvict(const PlannedStream& fill, const CachedCopy& copy)
     return true;
   }
   // A relay that is down may only be cut off from this leader, and still serve the copy's users.
-  if (copy.user_count > 0) return false;
+  if (copy.playing_user_count > 0) return false;
+  // A paused stream soon leaves its window anyway, and its resume finds another source.
+  if (copy.user_count > 0 && (cohort.is_whole() || !fill.is_displaced)) return false;
   return availability == NodeAvailability::kDown || availability == NodeAvailability::kDraining ||
          fill.is_displaced ||
-         (ledger_.now() - copy.last_use_time > kIdleCopyLifetime &&
+         (ledger_.now() - copy.last_use_time >
+              (cohort.is_whole() ? kIdleCopyLifetime : kIdleWindowLifetime) &&
           !pinned_titles_.contains(fill.title_version()) &&
-          !popular_titles_.contains({fill.title_version(), fill.region->index}));
+          ledger_.now() >= streams_.GetEntry(fill.id).kept_until);
 }
 
 void CachePolicy::RetireFills(std::vector<StreamChange>& changes) {

@@ -4,6 +4,7 @@
 #include <map>
 #include <set>
 
+#include "admission/cache/copy_size.h"
 #include "admission/cache/pinned_space.h"
 #include "admission/placement/placement.h"
 
@@ -11,13 +12,28 @@ namespace wavelength {
 
 // What the copies of one cohort in one region have in common.
 struct CopyTarget {
+  // The renditions of a copy's fills, in the order in which they start.
+  RenditionList ListRenditions() const {
+    RenditionList renditions = ListCachedRenditions(*title);
+    if (is_lowest_only) renditions.resize(1);
+    return renditions;
+  }
+
+  Rate SumMeanRates() const {
+    Rate sum;
+    for (const uint32_t index : ListRenditions())
+      sum += title->title->renditions()[index].mean_rate();
+    return sum;
+  }
+
   std::shared_ptr<const PlacedTitle> title;
   const Region* region = nullptr;
   Cohort cohort;
+  bool is_lowest_only = false;
 };
 
-// Decides which relays cache which titles: pinned titles on all, and popular titles on enough for
-// their demand. It caches the top and the lowest rendition, and never evicts a copy that is in use.
+// Starts, slows, accelerates and evicts cache fills, and caches pinned titles on all relays. It
+// evicts a copy that is in use only after its users have left. WindowPolicy chooses the others.
 class CachePolicy {
  public:
   // The arguments must outlive this object.
@@ -26,11 +42,7 @@ class CachePolicy {
       : ledger_(ledger), streams_(streams), placer_(placer), random_(random), shard_(shard) {}
 
   void SetTitlePinned(std::shared_ptr<const PlacedTitle> title, bool is_pinned);
-  void ClearTitleDemand(std::string_view title_id);
-  // Counts a play request, whatever its outcome. If that makes the title popular, its first fills
-  // are reserved at once, before a burst of requests takes the origin links. A request that was not
-  // admitted has its viewer's key, so that the viewer's retries count once; any other has 0.
-  void CountRequest(const PlannedStream& stream, uint64_t retrying_viewer_key);
+  void UnpinTitle(std::string_view title_id);  // Every version.
   // Starts, accelerates, completes and evicts cache fills.
   void MaintainFills(std::vector<StreamChange>& changes);
   // A link that has regained the capacity for a stopped fill since the last MaintainFills, if any.
@@ -39,38 +51,45 @@ class CachePolicy {
   bool IsPinned(uint64_t title_version) const { return pinned_titles_.contains(title_version); }
   // Starts the fills that the relay's copy lacks, as pending changes.
   PlacementFailure CompleteCopy(const CopyTarget& target, NodeIndex relay);
-  // The buffer that the fills of one copy reserve together, for a cohort of `span`.
-  Bytes GetCopySize(const PlacedTitle& title, Duration span);
+  // The buffer that the fills of one copy reserve together.
+  Bytes GetCopySize(const CopyTarget& target);
+  // The longest span of a cohort whose copy fits a slot of the region's caches: 0 if the whole
+  // title does, and empty if no copy fits a cache.
+  std::optional<Duration> ChooseSpan(const PlacedTitle& title, const Region& region);
+  // Postpones the eviction of the target's fills in `copy` for lack of users, by a few seconds.
+  void KeepCopy(const CachedCopy& copy, const CopyTarget& target);
+  // Moves the copy's users to other sources, and then evicts it.
+  void DisplaceCopy(const CachedCopy& copy);
+  // The rate at which the title's origins can supply all relays, through the region's shared links.
+  Rate SumOriginLimits(const CopyTarget& target);
+  // Adds to what plays leave free on `origin` for seeks, until the rates are cleared.
+  void AddWindowSeekRate(NodeIndex origin, Rate rate) { window_seek_rates_[origin] += rate; }
+  void ClearWindowSeekRates() { window_seek_rates_.clear(); }
   void ReportStartedFills(std::vector<StreamChange>& changes);
-  // Claims `rate` for the target's fills on each of `full_links`, and on all of its origins if one
-  // of those is full: a fill needs a backup origin too.
-  void AwaitFillLinks(const CopyTarget& target, const std::set<ResourceId>& full_links, Rate rate);
+  // As AwaitFillLinks, because a fill serves more viewers than the streams that would take its
+  // capacity. Where those hold less than one fill needs, it waits for other fills and claims
+  // nothing. Returns whether it has claimed a link.
+  bool AwaitViewerLinks(const CopyTarget& target, std::set<ResourceId> full_links, Rate rate);
 
  private:
   using DemandKey = std::pair<uint64_t, uint32_t>;  // A title version and a region index.
 
-  struct PopularTitle : CopyTarget {
-    LedgerTime last_request_time{};
-  };
-
   struct TitleDemand {
-    PopularTitle popular;
+    CopyTarget target;
     size_t copy_count = 0;   // That the region should have; 0 if it needs no more.
     int64_t user_count = 0;  // Of its existing copies.
   };
 
-  // The pinned, popular and cached titles of each region, those with the most users first.
+  // The pinned and the wholly cached titles of each region, those with the most users first.
   std::vector<TitleDemand> ListDemands();
   // Adds and accelerates fills. While a title with more viewers than its origins could carry lacks
   // capacity for that, those origins take no other title's fills.
   void SupplyDemands(std::vector<StreamChange>& changes);
-  // The rate at which the title's origins can supply all relays, through the region's shared links.
-  Rate SumOriginLimits(const CopyTarget& popular);
-  bool IsPopular(const PopularTitle& popular, int64_t request_count);
-  void DecayRequestCounts();
-  size_t ComputeCopyCount(const PopularTitle& popular, int64_t request_count);
   // Returns the origin links whose capacity a fill lacks.
-  std::set<ResourceId> AddCopies(const PopularTitle& popular, size_t copy_count);
+  std::set<ResourceId> AddCopies(const CopyTarget& target, size_t copy_count);
+  // Claims `rate` for the target's fills on each of `full_links`, and on all of its origins if one
+  // of those is full: a fill needs a backup origin too.
+  void AwaitFillLinks(const CopyTarget& target, const std::set<ResourceId>& full_links, Rate rate);
   // The part of the link's peak load that is not a fill's.
   Rate ComputeViewerLoad(ResourceId link);
   Rate ChooseFillRate(const CopyTarget& target, NodeIndex relay, uint32_t rendition);
@@ -94,18 +113,16 @@ class CachePolicy {
   StreamPlacer& placer_;
   Random& random_;
   const uint32_t shard_;
-  boost::unordered_flat_map<DemandKey, int64_t> request_counts_;
-  // A direct-mapped cache of the hashes of viewer and title of recent requests without admission.
-  std::vector<uint64_t> unadmitted_requests_ = std::vector<uint64_t>(4096);
-  std::map<DemandKey, PopularTitle> popular_titles_;
   PinnedTitles pinned_titles_;
-  // Results of WindowBounds, by title version, rendition and span. Cleared with each decay.
-  std::map<std::tuple<uint64_t, uint32_t, Duration>, Bytes> window_sizes_;
-  std::vector<StreamChange> started_fills_;  // Until MaintainFills reports them.
+  // Results of WindowBounds, by title version, rendition and span.
+  boost::unordered_flat_map<std::tuple<uint64_t, uint32_t, int64_t>, Bytes> window_sizes_;
+  // Results of ChooseSpan, by title version and cache size.
+  boost::unordered_flat_map<std::pair<uint64_t, int64_t>, std::optional<Duration>> spans_;
+  std::map<NodeIndex, Rate> window_seek_rates_;  // By origin.
+  std::vector<StreamChange> started_fills_;      // Until MaintainFills reports them.
   // By link, the first stopped fill that lacked its capacity in the last MaintainFills.
   std::map<ResourceId, StreamId> blocked_fills_;
   LedgerTime next_maintenance_time_{};
-  LedgerTime next_decay_time_{};
 };
 
 }  // namespace wavelength

@@ -1,6 +1,6 @@
 #pragma once
 
-#include <vector>
+#include <boost/container/static_vector.hpp>
 
 #include "base/admission_config.h"
 #include "catalog/title_registry.h"
@@ -8,10 +8,20 @@
 // What a relay caches of a title, and how much it may cache.
 namespace wavelength {
 
+// A relay's cache holds this many windows. More would take more origin rate and margins, and fewer
+// would leave a relay too few cohorts to fill its egress.
+inline constexpr int kCacheSlotCount = 4;
+
+using RenditionList = boost::container::static_vector<uint32_t, 2>;
+
 // The fills of one copy, in the order in which they start.
-inline std::vector<uint32_t> ListCachedRenditions(const PlacedTitle& title) {
+inline RenditionList ListCachedRenditions(const PlacedTitle& title) {
   const auto lowest = static_cast<uint32_t>(title.title->rendition_count() - 1);
-  return lowest == 0 ? std::vector<uint32_t>{0} : std::vector<uint32_t>{lowest, 0};
+  return lowest == 0 ? RenditionList{0} : RenditionList{lowest, 0};
+}
+
+inline Rate GetTopRate(const PlacedTitle& title) {
+  return title.title->renditions()[0].mean_rate();
 }
 
 inline Bytes ComputeCopySize(const PlacedTitle& title) {

@@ -1,19 +1,11 @@
 #include "admission/cache/pinned_space.h"
 
 #include <algorithm>
+#include <set>
 
 #include "admission/cache/copy_size.h"
 
 namespace wavelength {
-namespace {
-
-Bytes SumFillSizes(const CachedCopy& copy) {
-  Bytes size;
-  for (const PlannedStream* fill : copy.fills) size += fill->reservation.relay_buffer_size;
-  return size;
-}
-
-}  // namespace
 
 Bytes GetCacheSize(Ledger& ledger, NodeIndex relay) {
   return ComputeCacheSize(ledger.config(), Bytes(ledger.GetLimit({relay, ResourceKind::kBuffer})));
@@ -28,7 +20,7 @@ Bytes ComputeMissingPinnedSize(Ledger& ledger, const CacheIndex& cache, const Pi
     if (size > free_size) continue;
     free_size -= size;
     const CachedCopy* copy = cache.FindCopy(version, relay);
-    missing_size += size - (copy == nullptr ? 0_B : SumFillSizes(*copy));
+    missing_size += size - (copy == nullptr ? 0_B : copy->SumSizes());
   }
   return missing_size;
 }
@@ -36,8 +28,10 @@ Bytes ComputeMissingPinnedSize(Ledger& ledger, const CacheIndex& cache, const Pi
 void MarkDisplacedCopies(Ledger& ledger, StreamTable& streams, const PinnedTitles& titles) {
   const CacheIndex& cache = streams.cache();
   std::map<NodeIndex, std::vector<const CachedCopy*>> unpinned_copies;
-  for (const PlannedStream* fill : cache.ListFills()) {
-    streams.GetEntry(fill->id).stream->is_displaced = false;
+  const std::vector<const PlannedStream*> fills = cache.ListFills();
+  std::set<const PlannedStream*> displaced_fills;
+  for (const PlannedStream* fill : fills) {
+    if (ledger.now() < streams.GetEntry(fill->id).displaced_until) displaced_fills.insert(fill);
     if (titles.empty() || titles.contains(fill->title_version())) continue;
     const NodeIndex relay = fill->reservation.path.relay;
     const CachedCopy* copy = &cache.GetCopy(*fill);
@@ -53,11 +47,13 @@ void MarkDisplacedCopies(Ledger& ledger, StreamTable& streams, const PinnedTitle
       if (copy->user_count > 0 && !CanOriginSupplyUsers(ledger, cache, *copy->fills.front())) {
         continue;
       }
-      excess -= SumFillSizes(*copy);
-      for (const PlannedStream* fill : copy->fills) {
-        streams.GetEntry(fill->id).stream->is_displaced = true;
-      }
+      excess -= copy->SumSizes();
+      displaced_fills.insert(copy->fills.begin(), copy->fills.end());
     }
+  }
+  for (const PlannedStream* fill : fills) {
+    if (fill->is_displaced == displaced_fills.contains(fill)) continue;
+    streams.SetFillDisplaced(fill->id, !fill->is_displaced);
   }
 }
 

@@ -15,8 +15,8 @@ Bytes GetCacheSize(Ledger& ledger, NodeIndex relay);
 Bytes ComputeMissingPinnedSize(Ledger& ledger, const CacheIndex& cache, const PinnedTitles& titles,
                                NodeIndex relay);
 
-// Sets is_displaced of every fill. The copies with the fewest users make room for `titles`, if an
-// origin can supply those users.
+// Sets is_displaced of every fill. Besides those before their displaced_until, the copies with the
+// fewest users make room for `titles`, if an origin can supply those users.
 void MarkDisplacedCopies(Ledger& ledger, StreamTable& streams, const PinnedTitles& titles);
 
 }  // namespace wavelength

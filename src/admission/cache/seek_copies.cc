@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <ranges>
 
+#include "admission/cache/window_acceleration.h"
 #include "protocol/timing.h"
 
 namespace wavelength {
@@ -16,9 +17,6 @@ constexpr double kFastLinkFraction = 0.2;
 constexpr Duration kMinFillDuration = 10s;
 // A smaller gain is not worth a change.
 constexpr double kMinSpeedup = 1.25;
-// The capacity kept for seeks, as a fraction of the lowest rendition's mean rate for each user of
-// an unfinished fill.
-constexpr double kSeekDemandFraction = 0.05;
 
 }  // namespace
 
@@ -27,30 +25,40 @@ bool IsOriginShortage(const PlacementFailure& failure, NodeIndex relay) {
          failure->resource->node != relay && !failure->exceeds_empty_resource;
 }
 
-bool ShouldMoveToCachingRelay(Ledger& ledger, const CacheIndex& cache,
-                              const StreamTableEntry& entry) {
-  if (!entry.is_playing || !entry.uses_origin || ledger.now() < entry.next_absorption_time)
-    return false;
-  const bool has_windows = ledger.config().cache_windows;
-  const auto is_short = [&](LedgerResource* link) {
-    const ResourceBudget& budget = link->budget;
-    if (has_windows && (link->FindUnclaimedHeadroom(WaiterKind::kPlay) < budget.limit / 8 ||
-                        link->GetBounds().floor > budget.floor_limit - budget.floor_limit / 4)) {
-      return true;
-    }
-    return budget.seek_reserve > 0 && link->FindHeadroom() <= 2 * budget.seek_reserve;
-  };
-  if (!(has_windows ? cache.HasCopies(entry.title_version) : ledger.has_seek_reserves()) ||
-      std::ranges::none_of(ledger.ListFetchLinks(entry.path.origin, entry.path.relay), is_short)) {
+bool AreFetchLinksShort(Ledger& ledger, const StreamPath& path) {
+  return std::ranges::any_of(
+      ledger.ListFetchLinks(path.origin, path.relay), [](LedgerResource* link) {
+        const ResourceBudget& budget = link->budget;
+        return link->FindUnclaimedHeadroom(WaiterKind::kPlay) <
+                   std::max(budget.limit / 8, 2 * budget.seek_reserve) ||
+               link->GetBounds().floor > budget.floor_limit - budget.floor_limit / 4;
+      });
+}
+
+bool ShouldMoveToCachingRelay(Ledger& ledger, const CacheIndex& cache, StreamTableEntry& entry) {
+  if (!entry.is_playing || !entry.uses_origin || ledger.now() < entry.next_relay_move_time ||
+      !cache.HasCopies(entry.title_version) || !AreFetchLinksShort(ledger, entry.path)) {
     return false;
   }
   const PlannedStream& stream = *entry.stream;
   const auto can_supply = [&](NodeIndex relay) {
     return cache.FindUsableFill(stream, stream.reservation, relay) != nullptr;
   };
-  return !stream.is_stock_player && !can_supply(entry.path.relay) &&
-         std::ranges::count_if(cache.ListRelaysWithCopy(stream, stream.reservation, *stream.region),
-                               can_supply) >= 2;
+  if (!stream.is_stock_player && !can_supply(entry.path.relay) &&
+      std::ranges::count_if(cache.ListRelaysWithCopy(stream, stream.reservation, *stream.region),
+                            can_supply) >= 2) {
+    return true;
+  }
+  entry.next_relay_move_time = ComputeNextAbsorptionTime(cache, entry, ledger.now());
+  return false;
+}
+
+LedgerTime ComputeNextAbsorptionTime(const CacheIndex& cache, const StreamTableEntry& entry,
+                                     LedgerTime now) {
+  // Most streams that no window supplies are in cohorts without one, and a new window takes
+  // kWindowCatchUpTime to reach them.
+  if (!cache.HasWindows(entry.title_version)) return now;
+  return now + std::min((now - entry.stream->reservation.planned_at) / 4, kWindowCatchUpTime / 2);
 }
 
 SeekCopies::SeekCopies(Ledger& ledger, StreamTable& streams, const PlacedTitle& title,

@@ -6,13 +6,24 @@
 
 namespace wavelength {
 
+// The capacity kept for seeks, as a fraction of the lowest rendition's mean rate for each viewer
+// whose seek may find no cached bytes. It is the share that seeks in a minute, until a fill
+// arrives.
+inline constexpr double kSeekDemandFraction = 0.05;
+
 // True if a fill on `relay` failed because an origin link is full.
 bool IsOriginShortage(const PlacementFailure& failure, NodeIndex relay);
 
+// True if a link from the path's origin to its relay is short of capacity for seeks and fills.
+bool AreFetchLinksShort(Ledger& ledger, const StreamPath& path);
+
 // True if the stream reads from an origin that is short of capacity for seeks and fills, although
-// two other relays could supply it from their caches.
-bool ShouldMoveToCachingRelay(Ledger& ledger, const CacheIndex& cache,
-                              const StreamTableEntry& entry);
+// two other relays could supply it from their caches. If they cannot, it postpones the next test.
+bool ShouldMoveToCachingRelay(Ledger& ledger, const CacheIndex& cache, StreamTableEntry& entry);
+
+// When a stream that has just failed to move to a cache may try again.
+LedgerTime ComputeNextAbsorptionTime(const CacheIndex& cache, const StreamTableEntry& entry,
+                                     LedgerTime now);
 
 // A cached stream has no floor on an origin link, so a seek ahead of its fills needs another
 // source. Some of a region's copies are therefore seek copies: they fetch the lowest rendition

@@ -1,48 +1,36 @@
 #include "admission/cache/window_policy.h"
 
 #include <algorithm>
-#include <cmath>
 #include <ranges>
 
 #include "admission/cache/copy_size.h"
 #include "admission/cache/seek_copies.h"
+#include "admission/cache/window_acceleration.h"
 
 namespace wavelength {
 namespace {
 
-constexpr Duration kBurstInterval = 100ms;
 // Less than WaitLists::kWaiterLifetime, so that a waiting window keeps its claims.
 constexpr Duration kRankingInterval = 1s;
 
-// A relay's cache holds this many copies. More would take more origin rate and margins, and fewer
-// would leave a relay too few cohorts to fill its egress.
-constexpr int kSlotCount = 4;
+constexpr int kMinCopyCount = 2;  // A primary and a backup.
 // A relay's last slot is only for a copy that would carry this fraction of its egress, so that a
 // release finds one on every relay.
 constexpr double kMinLastSlotEgressFraction = 0.25;
 // The slots that remain are for cohorts that start before the earlier ones have ended.
 constexpr double kRankedSlotFraction = 0.9;
-
-constexpr Duration kPlayTimeConstant = 1s;
-// A burst is assumed to last this long, so that its windows precede its direct streams.
-constexpr Duration kBurstHorizon = 20s;
-// From the decision to open a window until it can supply a start, with a margin.
-constexpr Duration kOpeningTime = 4s;
-// A title is cached once its audience would take this fraction of its origins' free rate.
-constexpr double kPopularRateFraction = 0.25;
+// Seek copies leave the rest of a region's cache to the top rendition.
+constexpr double kMaxSeekCopyFraction = 0.5;
 // Other titles compete for a relay's free egress, so a cohort counts on this fraction of it.
 constexpr double kUsableEgressFraction = 0.5;
+// A cohort's size varies by less than this factor, so no two cohorts displace each other in turn.
+constexpr double kMinDisplacementGain = 2;
+
+// A copy has its users once it has caught up, and they have moved to it.
+constexpr Duration kMinCopyAge = 3 * kWindowCatchUpTime;
 
 constexpr Duration kTypicalBufferDuration = 17s;  // Of a client.
-
-constexpr Duration kCatchUpTime = 20s;
-// Windows are accelerated until a link's floors reach this fraction of their limit. The rest is
-// for new windows and for seeks.
-constexpr double kAcceleratedFloorFraction = 0.85;
-constexpr double kMaxIngressFraction = 0.2;
 constexpr size_t kMaxMoveAttemptCount = 128;
-
-Rate GetTopRate(const PlacedTitle& title) { return title.title->renditions()[0].mean_rate(); }
 
 Rate GetPeakRate(const PlacedTitle& title) {
   const Rendition& top = title.title->renditions()[0];
@@ -51,297 +39,360 @@ Rate GetPeakRate(const PlacedTitle& title) {
       .curve_rate();
 }
 
-Rate SumCachedRates(const PlacedTitle& title) {
-  return ComputeCopySize(title) / title.title->duration();
+Rate ComputeEgressRate(const CohortDemand& demand) {
+  const PlacedTitle& title = *demand.target.title;
+  return GetTopRate(title) * demand.viewer_count +
+         (demand.is_burst ? GetPeakRate(title) : GetTopRate(title)).ScaleBy(demand.expected_count);
+}
+
+// Whether a new copy would supply enough viewers for long enough to be worth its fills.
+bool IsWorthCopy(const CohortDemand& demand, LedgerTime now) {
+  const Cohort cohort = demand.target.cohort;
+  return demand.GetRankedCount() >= AudienceIndex::kMinViewerCount &&
+         (cohort.is_whole() || now <= cohort.start_time + demand.target.title->title->duration());
 }
 
 }  // namespace
 
-void WindowPolicy::RecentPlays::AdvanceTo(LedgerTime now) {
-  const double elapsed = ToSeconds(now - std::exchange(time, now));
-  count *= std::exp(-elapsed / ToSeconds(kPlayTimeConstant));
-  fast_count *= std::exp(-elapsed / ToSeconds(kBurstInterval));
-}
-
-double WindowPolicy::RecentPlays::EstimatePlaysPerSecond() const {
-  const bool is_significant = fast_count >= AudienceIndex::kMinViewerCount;
-  return std::max(
-      count / ToSeconds(kPlayTimeConstant),
-      is_significant ? (fast_count - std::sqrt(fast_count) * 2) / ToSeconds(kBurstInterval) : 0);
-}
-
-void WindowPolicy::CountPlay(const PlannedStream& stream) {
-  if (!ledger_.config().cache_windows || stream.requested_position > kOpeningTime) return;
-  const AudienceIndex::Key key{stream.title_version(), stream.region->index};
-  RecentPlays& plays =
-      recent_plays_.try_emplace(key, RecentPlays{stream.title, stream.region}).first->second;
-  plays.AdvanceTo(ledger_.now());
-  ++plays.fast_count;
-  if (++plays.count >= AudienceIndex::kMinViewerCount && burst_keys_.insert(key).second)
-    SupplyBurst(key);
+void WindowPolicy::CountPlay(const PlannedStream& stream, bool is_refused, uint64_t viewer_key) {
+  if (ledger_.config().max_cache_fraction > 0 &&
+      estimator_.CountPlay(stream, is_refused, viewer_key)) {
+    SupplyBurst({stream.title_version(), stream.region->index});
+  }
 }
 
 void WindowPolicy::SupplyBurst(AudienceIndex::Key key) {
   std::vector<CohortDemand> demands;
-  AppendDemands(key, demands);
+  estimator_.AppendDemands(key, demands);
   for (const CohortDemand& demand : demands) {
-    if (demand.expected_count > 0) SupplyCohort(demand);
+    if (demand.expected_count > 0 && IsWorthCopy(demand, ledger_.now())) SupplyCohort(demand);
   }
 }
 
 bool WindowPolicy::IsWindowOpening(const PlannedStream& stream) {
+  constexpr Duration kOpeningTime = DemandEstimator::kOpeningTime;
   if (stream.requested_position > kOpeningTime ||
-      !burst_keys_.contains({stream.title_version(), stream.region->index})) {
+      !estimator_.burst_keys().contains({stream.title_version(), stream.region->index})) {
     return false;
   }
-  const Cohort cohort =
-      Cohort::FromClockOrigin(ledger_.now(), ChooseSpan(*stream.title, *stream.region));
+  const std::optional<Duration> span = fills_.ChooseSpan(*stream.title, *stream.region);
+  if (!span) return false;
+  const Cohort cohort = Cohort::FromClockOrigin(ledger_.now(), *span);
   const CacheIndex& cache = streams_.cache();
   const NodeList relays = cache.ListRelaysWithCopy(stream.title_version(), *stream.region, cohort);
   // The first windows are about to take the capacity that they have claimed.
-  if (relays.size() < 2) return !full_origins_.empty() || !relays.empty();
+  if (relays.size() < kMinCopyCount) return !full_origins_.empty() || !relays.empty();
   return std::ranges::any_of(relays, [&](NodeIndex relay) {
     const PlannedStream* fill = cache.FindCopy(stream.title_version(), relay, cohort)->FindFill(0);
     return fill == nullptr || ledger_.now() < fill->reservation.clock_origin + 4 * kOpeningTime;
   });
 }
 
-Bytes WindowPolicy::GetSlotSize(const Region& region) {
-  Bytes cache_size;
-  for (const NodeIndex relay : region.relays) {
-    cache_size = std::max(cache_size, GetCacheSize(ledger_, relay));
-  }
-  return cache_size / kSlotCount;
-}
-
-Duration WindowPolicy::ChooseSpan(const PlacedTitle& title, const Region& region) {
-  const Bytes slot_size = GetSlotSize(region);
-  if (ComputeCopySize(title) <= slot_size) return 0s;
-  // The margins of a shorter span would exceed what it holds.
-  constexpr int64_t kMinBinCount = 4;
-  const auto bin_counts = std::views::iota(
-      kMinBinCount, std::max(title.title->duration() / Audience::kBinDuration, kMinBinCount) + 1);
-  const auto end = std::ranges::partition_point(bin_counts, [&](int64_t count) {
-    return fills_.GetCopySize(title, count * Audience::kBinDuration) <= slot_size;
-  });
-  return std::max<int64_t>(kMinBinCount + (end - bin_counts.begin()) - 1, kMinBinCount) *
-         Audience::kBinDuration;
-}
-
-Rate WindowPolicy::SumFreeOriginRate(const PlacedTitle& title) {
-  int64_t sum = 0;
-  for (const NodeIndex origin : ledger_.topology().FindOrigins(title)) {
-    sum += std::max(ledger_.GetResource({origin}).FindHeadroom(), 0);
-  }
-  return Rate(ledger_.scale().ConvertToAmount(sum));
-}
-
-void WindowPolicy::AppendDemands(AudienceIndex::Key key, std::vector<CohortDemand>& demands) {
-  const LedgerTime now = ledger_.now();
-  const Audience* audience = audiences_.Find(key);
-  const RecentPlays* plays = burst_keys_.contains(key) ? &recent_plays_.at(key) : nullptr;
-  const auto& title = plays ? plays->title : audience->title;
-  const Region& region = *(plays ? plays->region : audience->region);
-  const double expected_count =
-      plays ? plays->EstimatePlaysPerSecond() * ToSeconds(kBurstHorizon) : 0;
-  // The other regions are assumed to have the same demand.
-  const Rate rate =
-      (GetTopRate(*title) * ledger_.topology().regions().size())
-          .ScaleBy(expected_count + static_cast<double>(audience ? audience->viewer_count : 0));
-  if (region.up_relay_count == 0 || fills_.IsPinned(key.first) ||
-      rate < SumFreeOriginRate(*title).ScaleBy(kPopularRateFraction)) {
-    return;
-  }
-
-  const Duration span = ChooseSpan(*title, region);
-  std::map<Cohort, CohortDemand> cohorts;
-  for (const auto& [bin, count] : audience ? audience->viewer_counts : Audience().viewer_counts) {
-    cohorts[Cohort::FromClockOrigin(bin, span)].viewer_count += count;
-  }
-  for (const LedgerTime clock_origin : {now, now + 2 * kOpeningTime}) {
-    const auto previous = cohorts.find(Cohort::FromClockOrigin(clock_origin - span, span));
-    const bool follows_large_cohort =
-        previous != cohorts.end() &&
-        previous->second.viewer_count >= AudienceIndex::kMinViewerCount;
-    CohortDemand& demand = cohorts[Cohort::FromClockOrigin(clock_origin, span)];
-    demand.expected_count = expected_count;
-    // In a steady audience, it becomes as large as the one before.
-    if (follows_large_cohort && span > 0s) demand.previous_count = previous->second.viewer_count;
-  }
-  for (auto& [cohort, demand] : cohorts) {
-    const bool is_ending = span > 0s && now + span > cohort.end_time() + title->title->duration();
-    if (is_ending || demand.GetRank() < AudienceIndex::kMinViewerCount) continue;
-    demand.target = {title, &region, cohort};
-    demands.push_back(std::move(demand));
-  }
-}
-
-Rate WindowPolicy::FindFreeEgress(NodeIndex relay) {
+Rate WindowPolicy::FindUsableEgress(NodeIndex relay) {
   LedgerResource& egress = ledger_.GetResource({relay});
-  return Rate(
-      ledger_.scale().ConvertToAmount(std::max(egress.budget.limit - egress.FindPeakDemand(), 0)));
+  const LoadUnits free_load = std::max(egress.budget.limit - egress.GetBounds().peak_demand, 0);
+  return Rate(ledger_.scale().ConvertToAmount(free_load)).ScaleBy(kUsableEgressFraction);
 }
 
-void WindowPolicy::SupplyCohort(const CohortDemand& demand) {
+WindowPolicy::Deficit WindowPolicy::KeepCopies(const CohortDemand& demand) {
   const CopyTarget& target = demand.target;
   const uint64_t version = target.title->title->version();
-  const Rate viewer_rate = GetTopRate(*target.title);
   const CacheIndex& cache = streams_.cache();
-  // The viewers of a burst reach each demanding scene together.
-  const Rate total_rate =
-      viewer_rate * demand.viewer_count + GetPeakRate(*target.title).ScaleBy(demand.expected_count);
-  const Bytes copy_size = fills_.GetCopySize(*target.title, target.cohort.span);
-  Rate missing_rate = total_rate;
-  int missing_count = 2;  // A primary and a backup.
-  std::vector<std::pair<Rate, NodeIndex>> candidates;
-  for (const NodeIndex relay : target.region->relays) {
-    if (!ledger_.topology().IsUp(relay)) continue;
-    const Rate usable_rate = FindFreeEgress(relay).ScaleBy(kUsableEgressFraction);
-    const CachedCopy* copy = cache.FindCopy(version, relay, target.cohort);
-    if (copy != nullptr) missing_rate -= viewer_rate * copy->reader_count;
-    if (copy != nullptr && copy->FindFill(0) != nullptr) {
-      missing_rate -= usable_rate;
-      --missing_count;
-    } else {
-      // A copy that lacks one of its fills comes first.
-      const bool is_started = copy != nullptr && !copy->fills.empty();
-      candidates.emplace_back(is_started ? Rate(INT64_MAX) : usable_rate, relay);
-    }
+  Deficit deficit{.copy_count = kMinCopyCount, .egress_rate = ComputeEgressRate(demand)};
+  for (const NodeIndex relay : cache.ListRelaysWithCopy(version, *target.region, target.cohort)) {
+    const CachedCopy& copy = *cache.FindCopy(version, relay, target.cohort);
+    if (!ledger_.topology().IsUp(relay) || !copy.FindFill(target.ListRenditions().back())) continue;
+    deficit.relay = relay;
+    if (deficit.copy_count-- > 0 || deficit.egress_rate > Rate()) fills_.KeepCopy(copy, target);
+    deficit.egress_rate -= GetTopRate(*target.title) * copy.reader_count + FindUsableEgress(relay);
   }
-  std::ranges::sort(candidates, std::greater());
-  std::set<ResourceId> full_links;
-  int waiting_count = 0;
-  for (const NodeIndex relay : std::views::values(candidates)) {
-    const Rate usable_rate = FindFreeEgress(relay).ScaleBy(kUsableEgressFraction);
-    if (missing_count <= 0 &&
-        (missing_rate <= Rate() || usable_rate < viewer_rate * AudienceIndex::kMinViewerCount)) {
-      break;
+  return deficit;
+}
+
+std::vector<WindowPolicy::Candidate> WindowPolicy::ListCandidates(const CohortDemand& demand,
+                                                                  const Deficit& deficit) {
+  const CopyTarget& target = demand.target;
+  const CacheIndex& cache = streams_.cache();
+  const Bytes copy_size = fills_.GetCopySize(target);
+  std::vector<Candidate> candidates;
+  for (const NodeIndex relay : target.region->relays) {
+    const CachedCopy* copy = cache.FindCopy(target.title->title->version(), relay, target.cohort);
+    if (!ledger_.topology().IsUp(relay) ||
+        (copy != nullptr && copy->FindFill(target.ListRenditions().back()) != nullptr)) {
+      continue;
     }
-    const Bytes free_size = GetCacheSize(ledger_, relay) - cache.GetCachedSize(relay);
-    const bool takes_last_slot = free_size - copy_size < GetCacheSize(ledger_, relay) / kSlotCount;
-    const Rate carried_rate =
-        missing_count > 0 ? total_rate / 2 : std::min(missing_rate, usable_rate * 2);
-    if (takes_last_slot && !cache.FindCopy(version, relay, target.cohort) &&
+    const Bytes started_size = copy != nullptr ? copy->SumSizes() : 0_B;
+    const Bytes cache_size = GetCacheSize(ledger_, relay);
+    const Bytes free_size = cache_size - cache.GetCachedSize(relay) + started_size - copy_size;
+    if (free_size < 0_B) continue;
+    const Rate usable_rate = FindUsableEgress(relay);
+    const Rate carried_rate = deficit.copy_count > 0
+                                  ? ComputeEgressRate(demand) / kMinCopyCount
+                                  : std::min(deficit.egress_rate, usable_rate * 2);
+    if (free_size < cache_size / kCacheSlotCount &&
         carried_rate < Rate(ledger_.GetLimit({relay})).ScaleBy(kMinLastSlotEgressFraction)) {
       continue;
     }
-    const PlacementFailure failure = fills_.CompleteCopy(target, relay);
-    if (IsOriginShortage(failure, relay)) {
+    // The top rendition can join a seek copy later only if its relay has a slot for it.
+    const int free_slot_count =
+        target.is_lowest_only ? kCacheSlotCount - cache.CountCopies(relay) : 0;
+    candidates.push_back({started_size > 0_B, free_slot_count, usable_rate, relay});
+  }
+  std::ranges::sort(candidates, std::greater());
+  // The second copy is the first one's backup, so it belongs in another failure domain.
+  if (deficit.copy_count > 0 && !candidates.empty()) {
+    const auto second = candidates.begin() + (deficit.relay ? 0 : 1);
+    const NodeIndex first_relay = deficit.relay.value_or(candidates.front().relay);
+    const auto other = std::find_if(second, candidates.end(), [&](const Candidate& candidate) {
+      return !ledger_.topology().ShareFailureDomain(first_relay, candidate.relay);
+    });
+    if (other != candidates.end()) std::rotate(second, other, other + 1);
+  }
+  return candidates;
+}
+
+bool WindowPolicy::SupplyCohort(const CohortDemand& demand) {
+  const CopyTarget& target = demand.target;
+  // A further copy must be able to carry as many viewers as each of the first two.
+  const Rate min_rate = GetTopRate(*target.title) * AudienceIndex::kMinViewerCount / kMinCopyCount;
+  Deficit deficit = KeepCopies(demand);
+  if (deficit.copy_count <= 0 && deficit.egress_rate < min_rate) return true;
+  const std::vector<Candidate> candidates = ListCandidates(demand, deficit);
+  // A cached stream needs a backup relay with the same copy.
+  if (std::ssize(candidates) < deficit.copy_count && target.region->up_relay_count > 1)
+    return false;
+  std::set<ResourceId> full_links;
+  int waiting_count = 0;
+  for (const Candidate& candidate : candidates) {
+    if (deficit.copy_count <= 0 &&
+        std::min(deficit.egress_rate, candidate.usable_rate) < min_rate) {
+      continue;
+    }
+    // Once the origins lack the rate of one copy, further ones would only get their first fills.
+    const PlacementFailure failure =
+        waiting_count == 0 ? fills_.CompleteCopy(target, candidate.relay) : PlacementFailure();
+    if (IsOriginShortage(failure, candidate.relay)) {
       full_links.insert(*failure->resource);
-      ++waiting_count;
     } else if (failure) {
       continue;
     }
-    --missing_count;
-    missing_rate -= usable_rate;
+    if (!full_links.empty()) ++waiting_count;
+    --deficit.copy_count;
+    deficit.egress_rate -= candidate.usable_rate;
   }
-  if (full_links.empty()) return;
-  fills_.AwaitFillLinks(target, full_links,
-                        SumCachedRates(*target.title).ScaleBy(kMinFillSpeed) * waiting_count);
-  for (const NodeIndex origin : ledger_.topology().FindOrigins(*target.title)) {
-    full_origins_.insert(origin);
+  const Rate waiting_rate = target.SumMeanRates().ScaleBy(kMinFillSpeed) * waiting_count;
+  if (fills_.AwaitViewerLinks(target, std::move(full_links), waiting_rate)) {
+    const NodeList origins = ledger_.topology().FindOrigins(*target.title);
+    full_origins_.insert(origins.begin(), origins.end());
   }
+  return true;
 }
 
-void WindowPolicy::SupplyAllCohorts() {
-  std::vector<CohortDemand> demands;
-  for (const AudienceIndex::Key& key : audiences_.large_keys()) AppendDemands(key, demands);
-  std::ranges::stable_sort(demands, std::greater(), &CohortDemand::GetRank);
-  std::map<uint32_t, double> used_slot_counts;  // By region index.
+Bytes WindowPolicy::SupplySeekCopies(std::span<const CohortDemand> demands, Bytes max_size) {
+  std::vector<const CohortDemand*> sorted;
   for (const CohortDemand& demand : demands) {
-    const auto& [title, region, cohort] = demand.target;
-    double& used_count = used_slot_counts[region->index];
-    if (used_count >=
-        kRankedSlotFraction * (kSlotCount - 1) * static_cast<double>(region->up_relay_count))
+    if (demand.needs_seek_copies) sorted.push_back(&demand);
+  }
+  std::ranges::stable_sort(sorted, std::greater(), &CohortDemand::audience_count);
+  Bytes size;
+  for (const CohortDemand* demand : sorted) {
+    CohortDemand seeks{demand->target};
+    seeks.target.is_lowest_only = true;
+    const Bytes copy_size = fills_.GetCopySize(seeks.target) * kMinCopyCount;
+    if (size + copy_size > max_size) break;
+    size += copy_size;
+    SupplyCohort(seeks);
+  }
+  return size;
+}
+
+double WindowPolicy::ComputeValue(const CohortDemand& demand) {
+  return demand.GetRankedCount() * static_cast<double>(GetTopRate(*demand.target.title).count()) /
+         static_cast<double>(fills_.GetCopySize(demand.target).count());
+}
+
+void WindowPolicy::SupplyRegion(std::vector<CohortDemand>& demands) {
+  const Region& region = *demands.front().target.region;
+  Bytes cache_size;
+  for (const NodeIndex relay : region.relays) {
+    if (ledger_.topology().IsUp(relay)) cache_size += GetCacheSize(ledger_, relay);
+  }
+  Bytes size = SupplySeekCopies(demands, cache_size.ScaleBy(kMaxSeekCopyFraction));
+
+  std::vector<std::pair<double, const CohortDemand*>> ranking;
+  for (const CohortDemand& demand : demands) {
+    if (demand.GetRankedCount() < AudienceIndex::kMinViewerCount) continue;
+    ranking.emplace_back(-ComputeValue(demand), &demand);
+  }
+  std::ranges::sort(ranking);
+  // Further copies have the last slots.
+  const Bytes max_size =
+      cache_size.ScaleBy(kRankedSlotFraction * (kCacheSlotCount - 1) / kCacheSlotCount);
+  const CohortDemand* first_unsupplied = nullptr;
+  for (const CohortDemand* demand : std::views::values(ranking)) {
+    if (size >= max_size) break;
+    CopyTarget lowest = demand->target;
+    lowest.is_lowest_only = true;
+    size += (fills_.GetCopySize(demand->target) -
+             (demand->needs_seek_copies ? fills_.GetCopySize(lowest) : 0_B)) *
+            kMinCopyCount;
+    if (!IsWorthCopy(*demand, ledger_.now())) continue;
+    // The space that becomes free is for the first cohort that lacks it.
+    if (first_unsupplied != nullptr) {
+      KeepCopies(*demand);
+    } else if (!SupplyCohort(*demand)) {
+      first_unsupplied = demand;
+    }
+  }
+  if (first_unsupplied != nullptr) DisplaceCopy(*first_unsupplied, demands);
+}
+
+void WindowPolicy::DisplaceCopy(const CohortDemand& demand, std::span<const CohortDemand> demands) {
+  const CacheIndex& cache = streams_.cache();
+  const Region& region = *demand.target.region;
+  std::set<std::pair<uint64_t, Cohort>> seek_cohorts;
+  for (const CohortDemand& other : demands) {
+    if (other.needs_seek_copies) {
+      seek_cohorts.emplace(other.target.title->title->version(), other.target.cohort);
+    }
+  }
+  const auto list_copies = [&](const PlannedStream& fill) {
+    std::vector<const CachedCopy*> copies;
+    const Cohort cohort = fill.reservation.cohort;
+    for (const NodeIndex relay : cache.ListRelaysWithCopy(fill.title_version(), region, cohort)) {
+      const CachedCopy* copy = cache.FindCopy(fill.title_version(), relay, cohort);
+      if (copy->FindFill(0) != nullptr) copies.push_back(copy);
+    }
+    return copies;
+  };
+  const PlannedStream* victim = nullptr;
+  // Each viewer is a user of two copies, as `demand` would have.
+  double min_value = ComputeValue(demand) / kMinDisplacementGain;
+  for (const PlannedStream* fill : cache.ListFills()) {
+    if (fill->region != &region || fill->reservation.rendition() != 0) continue;
+    if (fill->is_displaced) return;
+    const CachedCopy& copy = cache.GetCopy(*fill);
+    const double value = static_cast<double>(GetTopRate(*fill->title).count() * copy.user_count) /
+                         static_cast<double>(copy.SumSizes().count());
+    const bool is_new = ledger_.now() < fill->reservation.clock_origin + kMinCopyAge;
+    if (value >= min_value || is_new || fills_.IsPinned(fill->title_version()) ||
+        (fill->title_version() == demand.target.title->title->version() &&
+         fill->reservation.cohort == demand.target.cohort) ||
+        (seek_cohorts.contains({fill->title_version(), fill->reservation.cohort}) &&
+         list_copies(*fill).size() <= kMinCopyCount)) {
       continue;
-    SupplyCohort(demand);
-    // Further copies have the last slots.
-    used_count += 2 * (fills_.GetCopySize(*title, cohort.span) / GetSlotSize(*region));
+    }
+    std::tie(min_value, victim) = std::pair(value, fill);
+  }
+  if (victim == nullptr) return;
+  std::vector<const CachedCopy*> copies = list_copies(*victim);
+  if (copies.size() > kMinCopyCount) copies = {&cache.GetCopy(*victim)};
+  const NodeList origins = ledger_.topology().FindOrigins(*victim->title);
+  Rate rate;
+  for (const CachedCopy* copy : copies) rate += GetTopRate(*victim->title) * copy->reader_count;
+  rate = rate / std::max<size_t>(origins.size(), 1);
+  const auto has_room = [&](NodeIndex origin) {
+    return ledger_.GetResource({origin}).FindHeadroom() >=
+           ledger_.scale().ConvertLoad(rate.count());
+  };
+  if (std::ranges::all_of(origins, has_room)) {
+    ledger_.RemoveWaiter(victim->id);
+    for (const CachedCopy* copy : copies) fills_.DisplaceCopy(*copy);
+    return;
+  }
+  for (const NodeIndex origin : origins) {
+    ledger_.AddWaiter({origin}, victim->id, WaiterKind::kCacheFill, rate, Rate());
   }
 }
 
-void WindowPolicy::AccelerateWindows(std::vector<StreamChange>& changes) {
-  const LedgerTime now = ledger_.now();
+void WindowPolicy::ReserveSeekRate(std::span<const CohortDemand> demands) {
+  struct Coverage {
+    const PlacedTitle* title = nullptr;
+    int64_t reader_count = 0;
+    Duration duration{};
+  };
+  std::map<uint64_t, Coverage> titles;
   const CacheIndex& cache = streams_.cache();
-  // The first two copies of each cohort precede all others.
-  std::map<std::tuple<uint64_t, uint32_t, Cohort, uint32_t>, int> copy_counts;
-  std::vector<std::pair<int, const PlannedStream*>> windows;
-  std::vector<const PlannedStream*> fills = cache.ListFills();
-  std::erase_if(fills, [](const PlannedStream* fill) { return fill->window_schedule == nullptr; });
-  std::ranges::stable_sort(
-      fills, {}, [](const PlannedStream* fill) { return fill->reservation.clock_origin; });
-  for (const PlannedStream* fill : fills) {
-    const Reservation& plan = fill->reservation;
-    const int pair_index =
-        copy_counts[{fill->title_version(), fill->region->index, plan.cohort, plan.rendition()}]++ /
-        2;
-    // The plays that join a cohort start at the title's beginning.
-    if ((pair_index == 0 || now >= plan.cohort.end_time()) &&
-        plan.clock_origin + fill->window_schedule->steady_point.time > now + 2 * kCatchUpTime) {
-      windows.emplace_back(pair_index, fill);
+  for (const CohortDemand& demand : demands) {
+    const CopyTarget& target = demand.target;
+    const uint64_t version = target.title->title->version();
+    if (target.cohort.is_whole() || !cache.HasCopies(version)) continue;
+    Coverage& coverage = titles[version];
+    coverage.title = target.title.get();
+    int steady_count = 0;
+    for (const NodeIndex relay : cache.ListRelaysWithCopy(version, *target.region, target.cohort)) {
+      const CachedCopy& copy = *cache.FindCopy(version, relay, target.cohort);
+      coverage.reader_count += copy.reader_count;
+      const PlannedStream* fill = copy.FindFill(target.title->title->rendition_count() - 1);
+      if (fill != nullptr && ledger_.now() >= ComputeSteadyTime(*fill)) ++steady_count;
     }
+    if (steady_count >= kMinCopyCount) coverage.duration += target.cohort.span;
   }
-  std::ranges::stable_sort(windows, {}, &std::pair<int, const PlannedStream*>::first);
-  for (const PlannedStream* fill : std::views::values(windows)) {
-    const StreamTableEntry& entry = streams_.GetEntry(fill->id);
-    if (entry.is_pending || !entry.uses_origin || !ledger_.topology().IsUp(entry.path.relay))
-      continue;
-    Rate rate = std::min(fill->reservation.relay_buffer_size / kCatchUpTime,
-                         Rate(ledger_.GetLimit({entry.path.relay, ResourceKind::kIngress}))
-                             .ScaleBy(kMaxIngressFraction));
-    for (LedgerResource* link : ledger_.ListFetchLinks(entry.path.origin, entry.path.relay)) {
-      const auto free_floor =
-          static_cast<int64_t>(kAcceleratedFloorFraction * link->budget.floor_limit) -
-          link->GetBounds().floor - link->waiters.GetClaim(WaiterKind::kCacheFill).floor;
-      rate = std::min(
-          rate, fill->reservation.fetch_floor + Rate(ledger_.scale().ConvertToAmount(free_floor)));
-    }
-    if (rate > fill->reservation.fill_rate * 2 &&
-        !placer_.ChangeFillRate(*fill, rate, Priority::kUpgrade)) {
-      changes.push_back(fill->MakePathChange(pb::CAUSE_CACHE_FILL));
-    }
+  for (const auto& [title, reader_count, duration] : std::views::values(titles)) {
+    const double uncovered_fraction = 1 - ToSeconds(duration) / ToSeconds(title->title->duration());
+    if (uncovered_fraction <= 0) continue;
+    const NodeList origins = ledger_.topology().FindOrigins(*title);
+    const Rate rate = (title->title->renditions().back().mean_rate() * reader_count)
+                          .ScaleBy(kSeekDemandFraction * uncovered_fraction);
+    for (const NodeIndex origin : origins) fills_.AddWindowSeekRate(origin, rate / origins.size());
+  }
+}
+
+void WindowPolicy::ReserveCaches(const Region& region, bool has_demand) {
+  for (const NodeIndex relay : region.relays) {
+    const Bytes free_size = GetCacheSize(ledger_, relay) - streams_.cache().GetCachedSize(relay);
+    ledger_.GetResource({relay, ResourceKind::kBuffer}).budget.cache_reserve =
+        has_demand ? ledger_.scale().ConvertLoad(std::max(free_size, 0_B).count()) : 0;
   }
 }
 
 void WindowPolicy::ClearOrigin(NodeIndex origin, std::vector<StreamChange>& changes) {
   LedgerResource& link = ledger_.GetResource({origin});
   const WaiterClaim claim = link.waiters.GetClaim(WaiterKind::kCacheFill);
-  const std::vector<StreamTableEntry*> entries = streams_.ListEntries(link);
   const PlacementRules rules{.priority = Priority::kUpgrade, .avoided_node = origin};
+  const auto has_room = [&] {
+    return link.FindPeakDemand() + claim.load <= link.budget.limit &&
+           link.GetBounds().floor + claim.floor <= link.budget.floor_limit;
+  };
+  if (has_room()) return;
   size_t attempt_count = 0;
-  for (StreamTableEntry* entry : entries) {
-    const bool has_room = link.FindPeakDemand() + claim.load <= link.budget.limit &&
-                          link.GetBounds().floor + claim.floor <= link.budget.floor_limit;
-    if (has_room || attempt_count == kMaxMoveAttemptCount) return;
+  for (StreamTableEntry* entry : streams_.ListEntries(link)) {
     if (entry->is_pending || !entry->is_playing || ledger_.now() < entry->next_move_time ||
         !ledger_.topology().IsUp(entry->path.relay)) {
       continue;
     }
-    ++attempt_count;
-    entry->next_move_time = ledger_.now() + kCatchUpTime;
+    entry->next_move_time = ledger_.now() + kWindowCatchUpTime;
     if (!placer_.ChangePath(*entry->stream, rules)) {
       changes.push_back(entry->stream->MakePathChange(pb::CAUSE_CACHE_FILL));
+      if (has_room()) return;
     }
+    if (++attempt_count == kMaxMoveAttemptCount) return;
   }
 }
 
 void WindowPolicy::MaintainWindows(std::vector<StreamChange>& changes) {
   const LedgerTime now = ledger_.now();
-  if (!ledger_.config().cache_windows || now < next_burst_time_) return;
-  next_burst_time_ = now + kBurstInterval;
+  if (ledger_.config().max_cache_fraction <= 0 || now < next_burst_time_) return;
+  next_burst_time_ = now + DemandEstimator::kBurstInterval;
   full_origins_.clear();
-  std::erase_if(burst_keys_, [&](AudienceIndex::Key key) {
-    recent_plays_.at(key).AdvanceTo(now);
-    return recent_plays_.at(key).count < 1;
-  });
-  for (const AudienceIndex::Key& key : burst_keys_) SupplyBurst(key);
+  estimator_.EndBursts();
+  for (const AudienceIndex::Key& key : estimator_.burst_keys()) SupplyBurst(key);
   if (now >= next_ranking_time_) {
     next_ranking_time_ = now + kRankingInterval;
-    erase_if(recent_plays_, [&](const auto& entry) {
-      return now > entry.second.time + kPlayTimeConstant && !burst_keys_.contains(entry.first);
-    });
-    SupplyAllCohorts();
-    AccelerateWindows(changes);
+    estimator_.EraseOldPlays();
+    std::map<uint32_t, std::vector<CohortDemand>> demands_by_region;
+    for (const AudienceIndex::Key& key : estimator_.ListLargeKeys()) {
+      estimator_.AppendDemands(key, demands_by_region[key.second]);
+    }
+    fills_.ClearWindowSeekRates();
+    for (const Region& region : std::views::values(ledger_.topology().regions())) {
+      std::vector<CohortDemand>& demands = demands_by_region[region.index];
+      ReserveCaches(region, !demands.empty());
+      if (demands.empty()) continue;
+      SupplyRegion(demands);
+      ReserveSeekRate(demands);
+    }
+    AccelerateWindows(ledger_, streams_, placer_, changes);
   }
   for (const NodeIndex origin : full_origins_) ClearOrigin(origin, changes);
   fills_.ReportStartedFills(changes);

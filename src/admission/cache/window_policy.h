@@ -1,14 +1,11 @@
 #pragma once
 
-#include <map>
-
-#include "admission/cache/audience_index.h"
-#include "admission/cache/cache_policy.h"
+#include "admission/cache/cohort_demand.h"
 
 namespace wavelength {
 
-// With AdmissionConfig::cache_windows, decides which relays cache which cohorts of the titles that
-// are not pinned. CachePolicy starts, completes and evicts the fills.
+// Decides which relays cache which cohorts of the titles that are not pinned. CachePolicy starts,
+// completes and evicts the fills. See journal/cache-windows.md.
 class WindowPolicy {
  public:
   // The arguments must outlive this object.
@@ -17,54 +14,56 @@ class WindowPolicy {
 
   // A StreamTable::Listener.
   void CountReservation(const PlannedStream& stream, int sign) {
-    if (ledger_.config().cache_windows) audiences_.CountReservation(stream, sign);
+    estimator_.CountReservation(stream, sign);
   }
-  // Counts a play request, whatever its outcome. In a burst, it opens the first windows at once.
-  void CountPlay(const PlannedStream& stream);
+  // Counts a play request as DemandEstimator does. In a burst, it opens the first windows at once.
+  void CountPlay(const PlannedStream& stream, bool is_refused, uint64_t viewer_key);
+  void ClearPlays(std::string_view title_id) { estimator_.ClearPlays(title_id); }
   // True if a copy that has just started will soon supply the requested position of `stream`.
   bool IsWindowOpening(const PlannedStream& stream);
   // Opens and accelerates windows, and moves streams off the origins that those lack.
   void MaintainWindows(std::vector<StreamChange>& changes);
 
  private:
-  struct CohortDemand {
-    CopyTarget target;
-    int64_t viewer_count = 0;
-    double expected_count = 0;   // Of the plays that a burst is about to add.
-    int64_t previous_count = 0;  // Of the cohort before one that still gains viewers.
-
-    double GetTotalCount() const { return static_cast<double>(viewer_count) + expected_count; }
-    double GetRank() const {
-      return std::max(GetTotalCount(), static_cast<double>(previous_count));
-    }
+  struct Deficit {
+    int copy_count = 0;              // Of a primary and a backup.
+    std::optional<NodeIndex> relay;  // One that has a copy.
+    Rate egress_rate;                // What the relays with a copy cannot carry.
   };
 
-  // The plays from a title's beginning in one region, with exponential decay.
-  struct RecentPlays {
-    void AdvanceTo(LedgerTime now);
-    double EstimatePlaysPerSecond() const;
+  struct Candidate {
+    auto operator<=>(const Candidate&) const = default;
 
-    std::shared_ptr<const PlacedTitle> title;
-    const Region* region = nullptr;
-    double count = 0;
-    double fast_count = 0;  // With a shorter time constant.
-    LedgerTime time{};
+    bool is_started = false;  // It has the lowest rendition already.
+    int free_slot_count = 0;  // Only for a copy of the lowest rendition.
+    Rate usable_rate;
+    NodeIndex relay = 0;
   };
 
-  // 0 if the title is cached whole.
-  Duration ChooseSpan(const PlacedTitle& title, const Region& region);
-  Bytes GetSlotSize(const Region& region);
-  // Appends the cohorts of an audience that are worth a copy.
-  void AppendDemands(AudienceIndex::Key key, std::vector<CohortDemand>& demands);
-  // The rate of the title's origins that no stream has reserved.
-  Rate SumFreeOriginRate(const PlacedTitle& title);
-  // Gives each region's cache to the cohorts with the most viewers.
-  void SupplyAllCohorts();
   void SupplyBurst(AudienceIndex::Key key);
-  void SupplyCohort(const CohortDemand& demand);
-  Rate FindFreeEgress(NodeIndex relay);
-  // Lets the windows that began behind their cohorts catch up, within a share of the origins.
-  void AccelerateWindows(std::vector<StreamChange>& changes);
+  // Gives a region's cache to the cohorts that save the most origin rate for each byte.
+  void SupplyRegion(std::vector<CohortDemand>& demands);
+  // Gives the lowest rendition of every position two windows, in the order of the audiences.
+  // Returns the size of the demands' copies.
+  Bytes SupplySeekCopies(std::span<const CohortDemand> demands, Bytes max_size);
+  // Keeps the copies that the demand needs from eviction, and returns what they lack.
+  Deficit KeepCopies(const CohortDemand& demand);
+  // The relays with space for a further copy, best first.
+  std::vector<Candidate> ListCandidates(const CohortDemand& demand, const Deficit& deficit);
+  // Returns false if the cohort lacks a primary or a backup copy because the caches are full.
+  bool SupplyCohort(const CohortDemand& demand);
+  // Evicts a copy for `demand` that is worth less than half as much, once its viewers have an
+  // origin. A cohort's last two copies go together.
+  // `demands` are all those of the region.
+  void DisplaceCopy(const CohortDemand& demand, std::span<const CohortDemand> demands);
+  // The origin rate that the demand's copy saves for each byte.
+  double ComputeValue(const CohortDemand& demand);
+  // Keeps origin rate free for the seeks from windows to positions that have none.
+  void ReserveSeekRate(std::span<const CohortDemand> demands);
+  // Keeps the unused cache of each relay free of smoothing, or else releases it.
+  void ReserveCaches(const Region& region, bool has_demand);
+  // The part of the relay's free egress on which one cohort can count.
+  Rate FindUsableEgress(NodeIndex relay);
   // Moves other streams to their other replicas until the waiting fills fit `origin`.
   void ClearOrigin(NodeIndex origin, std::vector<StreamChange>& changes);
 
@@ -72,10 +71,7 @@ class WindowPolicy {
   StreamTable& streams_;
   StreamPlacer& placer_;
   CachePolicy& fills_;
-  AudienceIndex audiences_;
-  boost::unordered_flat_map<AudienceIndex::Key, RecentPlays> recent_plays_;
-  std::set<AudienceIndex::Key>
-      burst_keys_;                    // Of the recent_plays_ that are supplied at every call.
+  DemandEstimator estimator_{ledger_, fills_};
   std::set<NodeIndex> full_origins_;  // Since the last MaintainWindows.
   LedgerTime next_burst_time_{};
   LedgerTime next_ranking_time_{};

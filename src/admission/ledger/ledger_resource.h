@@ -58,6 +58,8 @@ struct ResourceBudget {
   LoadUnits held = 0;  // The sum of the CapacityHolds.
   // Kept free for seeks ahead of unfinished cache fills.
   LoadUnits seek_reserve = 0;
+  // Of a buffer: what cache fills are about to need, and smoother fetches therefore leave free.
+  LoadUnits cache_reserve = 0;
   LoadUnits paused_floor = 0;  // The sum of the floors of paused streams.
   // The sums of PlannedStream::GetUnreservedFloor, of all streams and of the paused ones.
   LoadUnits unreserved_floor = 0;

@@ -38,7 +38,8 @@ struct WaiterClaim {
 class WaitList {
  public:
   bool empty() const { return total_count_ == 0; }
-  bool Contains(WaiterKind kind) const { return counts_[static_cast<size_t>(kind)] > 0; }
+  int32_t GetCount(WaiterKind kind) const { return counts_[static_cast<size_t>(kind)]; }
+  bool Contains(WaiterKind kind) const { return GetCount(kind) > 0; }
   // Whether admitted streams wait in order to continue.
   bool HasReturningViewers() const {
     return Contains(WaiterKind::kFailover) || Contains(WaiterKind::kReturningViewer);

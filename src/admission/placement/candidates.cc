@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "admission/cache/seek_copies.h"
 #include "admission/placement/capacity_check.h"
 #include "admission/placement/region_choice.h"
 
@@ -239,6 +240,15 @@ NodeList NodeRanker::RankRelays(const Reservation& draft, const NodeList& origin
 
   if (cache_.HasCopies(stream_.title_version())) {
     ranked = AppendCachingRelays(draft, std::move(ranked));
+    // A seek needs a new connection anyway, so it takes another relay's copy before a full origin.
+    if (const Reservation& former = stream_.reservation;
+        former.has_path() && !stream_.is_stock_player && draft.send &&
+        draft.GetStartPoint().offset == 0_B && ranked.size() > 1 &&
+        AreFetchLinksShort(ledger_, {former.path.relay, origins.front()})) {
+      std::ranges::stable_partition(ranked, [&](NodeIndex relay) {
+        return cache_.FindUsableFill(stream_, draft, relay) != nullptr;
+      });
+    }
   }
 
   const std::vector<NodeIndex>& relays = region_.relays;

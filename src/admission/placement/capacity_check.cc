@@ -1,6 +1,7 @@
 #include "admission/placement/capacity_check.h"
 
 #include "admission/placement/waiter_claims.h"
+#include "admission/replanning/fill_shedder.h"
 
 namespace wavelength {
 namespace {
@@ -225,6 +226,12 @@ PlacementFailure CapacityCheck::CheckPrimary(const Claim& claim) {
       return std::nullopt;
     }
     if (is_relieved) return shortage;
+  }
+  if (rules_.keeps_floor_limit && !FitsFloorLimit(resource, load, former, 0) &&
+      !FitsFloorLimit(
+          resource, load, former,
+          -ledger_.scale().ConvertLoad(SumStoppableFillRate(streams_, resource).count()))) {
+    return shortage;
   }
   if (rules_.priority == Priority::kForced) {
     return sum.FitsFloor(load, former, budget.limit) ? PlacementFailure() : shortage;

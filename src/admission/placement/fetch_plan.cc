@@ -35,8 +35,9 @@ double FindFreeRate(LedgerResource& link, LoadScale scale) {
 
 // The bytes of the relay's buffer that are free or that `former` has; at least 1.
 double FindAvailableBuffer(Ledger& ledger, NodeIndex relay, const Reservation& former) {
-  const LoadUnits headroom = ledger.GetResource({relay, ResourceKind::kBuffer}).FindHeadroom();
-  Bytes size(ledger.scale().ConvertToAmount(headroom));
+  LedgerResource& buffer = ledger.GetResource({relay, ResourceKind::kBuffer});
+  Bytes size(ledger.scale().ConvertToAmount(
+      std::max(buffer.FindHeadroom() - buffer.budget.cache_reserve, 0)));
   if (former.has_path() && former.path.relay == relay) size += former.relay_buffer_size;
   if (former.has_path() && former.path.backup_relay == relay) size += former.backup_buffer_size;
   return static_cast<double>(std::max(size, 1_B).count());

@@ -94,8 +94,7 @@ class PathSearch {
         fill != nullptr && rules_.fetch_choice != FetchChoice::kOriginOnly) {
       PlanCachedFetch(draft_, *fill);
       // Such a stream has no bytes of its own, and a full relay would need gigabytes for them.
-      if (ledger_.config().cache_windows)
-        draft_.relay_buffer_size = draft_.backup_buffer_size = 0_B;
+      draft_.relay_buffer_size = draft_.backup_buffer_size = 0_B;
       if (TryFetchPlan(fit)) return true;
     }
     return !are_origins_full_ && !lacks_origin_ && PlanOriginFetch() && TryFetchPlan(fit);

@@ -48,9 +48,11 @@ struct PlacementRules {
   const SheddingTarget* relieved_link = nullptr;
   Bytes fetched_offset;                         // The end of the valid bytes on required_relay.
   LedgerTime arrival_time = LedgerTime::max();  // Of a queued request.
-  bool needs_measurement = false;      // The change cannot wait for a probe before it is logged.
-  bool is_lowest_rendition = false;    // The alternative is a longer startup delay.
-  bool requires_backup_relay = false;  // Whatever `priority` permits.
+  bool needs_measurement = false;    // The change cannot wait for a probe before it is logged.
+  bool is_lowest_rendition = false;  // The alternative is a longer startup delay.
+  // Whatever `priority` permits, the floors that a drop could not shed stay within the floor limit.
+  bool keeps_floor_limit = false;
+  bool requires_backup_relay = false;                   // Whatever `priority` permits.
   const LedgerResource* avoided_backup_link = nullptr;  // No backup of the new path may use it.
   const Region* required_region = nullptr;  // The stream's own, or one of its fallbacks.
   // If set, the draft may take the lowest rendition in scenes from this stream clock on.

@@ -38,6 +38,9 @@ enum : Situation {
   kOverdue = 1 << 18,  // Earlier rounds for the same limit have not cleared the link in time.
 
   kExceedsMaxRate = 1 << 19,  // As kNoSchedule, for a protected failover with a max_rate_bps.
+
+  // A start at a position that the stream's window does not supply. It has a floor on no source.
+  kLeavesWindow = 1 << 30,
 };
 }  // namespace situation
 

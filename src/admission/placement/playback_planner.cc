@@ -22,7 +22,8 @@ Duration ComputeMaxStall(const PlannedStream& stream) {
 
 bool AwaitsFill(const CacheIndex& cache, const PlannedStream& stream,
                 const PlaybackPosition& position) {
-  return stream.reservation.is_cached() && position.offset == 0_B &&
+  return stream.reservation.is_cached() && !ReadsWindow(stream.reservation) &&
+         position.offset == 0_B &&
          cache.ComputeFillDelay(stream, position.splices.front().keyframe_index) > 0s;
 }
 
@@ -31,6 +32,17 @@ Duration EstimateFloorDelay(Ledger& ledger, const PlannedStream& stream, Resourc
   LedgerResource& resource = ledger.GetResource(link);
   return resource.GetLoad().FindFloorDelay(resource.budget.limit -
                                            ledger.scale().ConvertLoad(stream.GetFloor().count()));
+}
+
+bool LeavesWindow(const CacheIndex& cache, const PlannedStream& stream,
+                  const PlaybackPosition& position, LedgerTime now) {
+  const Reservation& former = stream.reservation;
+  if (!ReadsWindow(former)) return false;
+  const Reservation start = DraftStopped(stream, pb::STREAM_PAUSED, position);
+  return !IsInCohort(stream, start, former.cohort, now) ||
+         cache.FindCohortFill(stream, start, former.path.relay) == nullptr ||
+         (position.offset == 0_B &&
+          cache.ComputeFillDelay(stream, position.splices.front().keyframe_index) > 0s);
 }
 
 bool HasUnavailableNode(const Topology& topology, const PlannedStream& stream) {
@@ -84,6 +96,7 @@ class OptionSearch {
       // A cheaper plan is better than a stall during a probe.
       rules.needs_measurement = ((facts & kInterrupted) != 0 || !can_await_probe) &&
                                 option.priority < Priority::kCritical;
+      rules.keeps_floor_limit = (facts & (kLeavesWindow | kInterrupted)) == kLeavesWindow;
       const PlacementFailure failure = TryOption(option, rules);
       if (!failure) {
         // shortage_ is then what has refused the higher rendition.
@@ -130,11 +143,16 @@ class OptionSearch {
       if (!rules.required_relay) {
         cache_rules.required_relay = leaves_relay ? former.path.backup_relay : former.path.relay;
       }
-      if (!leaves_relay) return TryOptionWithRules(option, cache_rules);
-      if (ledger_.topology().IsUp(cache_rules.required_relay.value_or(kNoNode)) &&
+      if (!leaves_relay && !ReadsWindow(former)) return TryOptionWithRules(option, cache_rules);
+      if ((!leaves_relay ||
+           ledger_.topology().IsUp(cache_rules.required_relay.value_or(kNoNode))) &&
           !TryOptionWithRules(option, cache_rules)) {
         return std::nullopt;
       }
+      // No fill of its own is on the way, so other streams shed quality: on the relay of another
+      // window, or else on an origin.
+      cache_rules.required_relay = rules.required_relay;
+      if (ReadsWindow(former) && !TryOptionWithRules(option, cache_rules)) return std::nullopt;
     }
     return TryOptionWithRules(option, rules);
   }
@@ -265,13 +283,18 @@ PlanResult PlaybackPlanner::PlanContinuation(const PlannedStream& stream,
   if (former.state == pb::STREAM_PAUSED && position.rendition() > stream.renditions.best) {
     facts |= kBelowBest;
   }
+  const bool is_playing =
+      former.send && position.offset > 0_B && ledger_.now() >= former.GetStartupEndTime();
+  if (!is_playing && LeavesWindow(streams_.cache(), stream, position, ledger_.now())) {
+    facts |= kLeavesWindow;
+  }
   if (former.has_path() && !position.is_connected &&
       (relay == avoided_node || !ledger_.topology().IsUp(relay))) {
     return PlanFailover(stream, position, cause, avoided_node, facts);
   }
   if (former.has_path()) facts |= kHasFloor;
   if (former.state == pb::STREAM_SUSPENDED) facts |= kMayTakeSpare;
-  if (former.send && position.offset > 0_B && ledger_.now() >= former.GetStartupEndTime()) {
+  if (is_playing) {
     facts |= kReconnect | kInterrupted;
     if (HasUnavailableNode(ledger_.topology(), stream)) facts |= kMayTakeSpare;
   } else {

@@ -112,6 +112,11 @@ bool BatchReplanner::MayUpgrade(const PlannedStream& stream, ExpectedLoads& expe
   // During a startup the clock does not tell the playout position, and the new plan could idle.
   if (ledger_.now() < reservation.GetStartupEndTime()) return false;
   if (IsLagging(stream)) return true;
+  if (const StreamTableEntry& entry = streams_.GetEntry(stream.id);
+      upgrade_waiters_.IsAsleep(entry)) {
+    AwaitUpgrade(stream, entry.awaited_link);
+    return false;
+  }
 
   const Rate added_rate =
       stream.ladder[FindLowestUpgradeRendition(stream, ledger_.now())].mean_rate() -
@@ -325,7 +330,8 @@ void BatchReplanner::MoveToCachingRelay(ReportedStream& reported) {
     return;
   }
   if (reported.PlanReconnection(placer_, ledger_.now(), stream.reservation.rendition(), rules)) {
-    return entry.PostponeAbsorption(ledger_);
+    entry.next_relay_move_time = ComputeNextAbsorptionTime(streams_.cache(), entry, ledger_.now());
+    return;
   }
   reported.RecordChange(pb::CAUSE_CACHE_FILL);
 }
@@ -370,8 +376,14 @@ void BatchReplanner::UpgradeStream(ReportedStream& reported) {
       placer_.PlanRendition(stream, reported.position,
                             is_lagging ? reported.position.rendition() : stream.renditions.best,
                             {is_lagging ? Priority::kUrgent : Priority::kUpgrade});
-  const bool may_move =
-      failure && failure->reason == RefusalReason::kNoCapacity && reported.CanChangeRelay();
+  // Another relay relieves a full origin only if it caches the rendition.
+  const auto may_find_source = [&] {
+    const std::optional<ResourceId> link = failure->resource;
+    return !link || link->is_shared_link() || link->node == stream.reservation.path.relay ||
+           !streams_.cache().ListCohortFills(stream, stream.renditions.best).empty();
+  };
+  const bool may_move = failure && failure->reason == RefusalReason::kNoCapacity &&
+                        reported.CanChangeRelay() && may_find_source();
   const PlacementRules move{.priority = Priority::kUpgrade,
                             .avoided_node = stream.reservation.path.relay};
   if (!failure || (may_move && !reported.PlanReconnection(placer_, ledger_.now(),
@@ -380,6 +392,9 @@ void BatchReplanner::UpgradeStream(ReportedStream& reported) {
   }
   if (failure->resource && !failure->exceeds_empty_resource) {
     AwaitUpgrade(stream, *failure->resource);
+    if (failure->reason != RefusalReason::kUnmeasured) {
+      upgrade_waiters_.RecordFailure(streams_.GetEntry(stream.id), *failure->resource);
+    }
   }
   // The best rendition may fit after a probe.
   if (is_lagging || failure->reason == RefusalReason::kUnmeasured) return;

@@ -3,6 +3,7 @@
 #include <map>
 
 #include "admission/replanning/renegotiator.h"
+#include "admission/replanning/upgrade_waiters.h"
 
 namespace wavelength {
 
@@ -50,6 +51,7 @@ class BatchReplanner {
   StreamPlacer& placer_;
   PlaybackPlanner playback_{ledger_, streams_, placer_};
   Renegotiator renegotiator_;
+  UpgradeWaiters upgrade_waiters_{ledger_, streams_.cache()};
   StreamScan scan_;
 };
 

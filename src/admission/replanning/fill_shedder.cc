@@ -39,6 +39,20 @@ bool IsFillStopped(const PlannedStream& fill) {
   return fill.reservation.fill_rate <= fill.GetMeanRate().ScaleBy(kStoppedFillSpeed);
 }
 
+Rate SumStoppableFillRate(StreamTable& streams, const LedgerResource& link) {
+  Rate sum;
+  if (link.cache_fill_count == 0) return sum;
+  for (const PlannedStream* fill : streams.cache().ListFills()) {
+    const Reservation& plan = fill->reservation;
+    if (!link.CarriesFetch(plan.path.origin, plan.path.relay)) continue;
+    const bool is_lowest = plan.rendition() + 1 == fill->ladder.size();
+    const Rate kept_rate =
+        fill->GetMeanRate().ScaleBy(is_lowest ? kMinFillSpeed : kStoppedFillSpeed);
+    sum += std::max(plan.fetch_floor - kept_rate, Rate());
+  }
+  return sum;
+}
+
 void ShedUsedFills(Ledger& ledger, StreamTable& streams, StreamPlacer& placer,
                    SheddingTarget& target, std::vector<StreamChange>& changes) {
   const LedgerResource& link = target.link();

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <ranges>
 
+#include "admission/cache/seek_copies.h"
 #include "admission/placement/candidates.h"
 #include "admission/placement/region_choice.h"
 
@@ -117,15 +118,20 @@ bool PathRepair::MayNeedRepair(const StreamTableEntry& entry) const {
   const StreamPath& path = entry.path;
   if (IsPausedOnLostRelay(topology_, entry)) return HasUpRelay(topology_, *entry.stream);
   if (!topology_.AcceptsPlans(path.relay)) return false;
-  if (damaged_versions_.contains(entry.title_version) || entry.is_cached) return true;
+  if (damaged_versions_.contains(entry.title_version)) return true;
+  if (entry.is_cached && entry.supplied_change_count != streams_.cache().CountFillChanges(path)) {
+    return true;
+  }
   for (const LedgerResource* link : links_without_spare_) {
     if (link->id.node == path.backup_relay || link->id.node == path.backup_origin) return true;
   }
   if (HasBackupInOwnDomain(topology_, entry) || HasLostBothOrigins(topology_, entry, ledger_.now()))
     return true;
   if (entry.uses_origin && !(IsUsable(path.origin) && IsUsable(path.backup_origin))) return true;
-  return !entry.is_cache_fill && (!IsUsable(path.backup_relay) ||
-                                  streams_.cache().HasCopyOn(entry.title_version, path.relay));
+  return !entry.is_cache_fill &&
+         (!IsUsable(path.backup_relay) ||
+          (!entry.is_cached && ledger_.now() >= entry.next_absorption_time &&
+           streams_.cache().HasCopyOn(entry.title_version, path.relay)));
 }
 
 PathRepair::Repair PathRepair::CountAttempt(const PlacementFailure& failure,
@@ -176,6 +182,10 @@ PathRepair::Repair PathRepair::RepairPath(StreamTableEntry& entry) {
   const bool lacks_backup_fill =
       entry.is_cached &&
       !(IsUsable(backup_relay) && cache.FindCohortFill(stream, stream.reservation, *backup_relay));
+  // A paused stream moves through the cohorts, so only a playing one stays supplied.
+  if (entry.is_cached && entry.is_playing && !lacks_backup_fill) {
+    entry.supplied_change_count = cache.CountFillChanges(entry.path);
+  }
   if (lacks_backup_fill && HasOtherUpNode(GetPresentRegion(topology_, stream).relays, relay)) {
     // Another copy, or else an origin, unless the title's viewers would take all of it.
     PlacementRules rules{.priority = kUrgent, .requires_backup_relay = true};
@@ -191,11 +201,12 @@ PathRepair::Repair PathRepair::RepairPath(StreamTableEntry& entry) {
   if (is_damaged(backup_origin) || (lacks_backup_fill && IsUsable(backup_relay))) {
     return place(same_relay, pb::CAUSE_REPROTECTION);
   }
-  if (!entry.is_cached && !entry.is_cache_fill && ledger_.now() >= entry.next_absorption_time &&
-      cache.FindUsableFill(stream, stream.reservation, relay)) {
-    if (place({kChange, FetchChoice::kCacheOnly, relay}, pb::CAUSE_CACHE_FILL))
+  if (!entry.is_cached && !entry.is_cache_fill && ledger_.now() >= entry.next_absorption_time) {
+    if (cache.FindUsableFill(stream, stream.reservation, relay) &&
+        place({kChange, FetchChoice::kCacheOnly, relay}, pb::CAUSE_CACHE_FILL)) {
       return pb::CAUSE_CACHE_FILL;
-    entry.PostponeAbsorption(ledger_);
+    }
+    entry.next_absorption_time = ComputeNextAbsorptionTime(cache, entry, ledger_.now());
   }
   return ReprotectStream(entry);
 }

@@ -1,0 +1,15 @@
+#pragma once
+
+#include "admission/placement/placement.h"
+
+namespace wavelength {
+
+// An accelerated window fills its buffer in this time.
+inline constexpr Duration kWindowCatchUpTime = 20s;
+
+// Lets the windows that began behind their cohorts catch up, within a share of the origins. The
+// first two copies of each cohort precede all others, and the lowest rendition precedes the top.
+void AccelerateWindows(Ledger& ledger, StreamTable& streams, StreamPlacer& placer,
+                       std::vector<StreamChange>& changes);
+
+}  // namespace wavelength
