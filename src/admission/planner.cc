@@ -295,8 +295,7 @@ PlanOutcome Planner::ReplaceStream(StreamId replaced_id, StreamId id,
     return MakeRefusal(*failure);
   }
   state.streams.HoldReplacedLoad(replaced_id, stream);
-  state.cache_policy.CountRequest(stream, 0);
-  state.window_policy.CountPlay(stream);
+  state.window_policy.CountPlay(stream, /*is_refused=*/false, /*viewer_key=*/0);
   return StreamChange{.stream_id = id, .replaced_stream_id = replaced_id};
 }
 

@@ -119,16 +119,17 @@ LedgerTime ComputeSteadyTime(const PlannedStream& window) {
 bool IsInCohort(const PlannedStream& stream, const Reservation& reservation, Cohort cohort,
                 LedgerTime now) {
   if (cohort.is_whole()) return true;
-  // A window keeps no bytes for a stream that starts segment_lead behind its clock.
-  if (stream.segment_lead > 0s) return false;
   const LedgerTime clock_origin = reservation.GetClockOriginAt(now);
   const Reservation& former = stream.reservation;
-  if (!former.is_cached() || former.cohort != cohort) {
-    return clock_origin >= cohort.start_time && clock_origin < cohort.end_time();
+  // A pause leaves half of the overrun for the stall of a failover. The bytes of a stream with
+  // segments can be its segment_lead behind its clock.
+  const bool is_member = former.is_cached() && former.cohort == cohort;
+  const bool keeps_playing = is_member && former.send && reservation.send;
+  const Duration overrun = kMaxCohortOverrun / (keeps_playing ? 1 : 2) - stream.segment_lead;
+  if (!is_member) {
+    return clock_origin >= cohort.start_time &&
+           clock_origin < cohort.end_time() + std::min(overrun, 0us);
   }
-  // A pause leaves half of the overrun for the stall of a failover.
-  const Duration overrun =
-      former.send && reservation.send ? kMaxCohortOverrun : kMaxCohortOverrun / 2;
   return clock_origin >= cohort.start_time - kCohortLead &&
          clock_origin < cohort.end_time() + overrun;
 }

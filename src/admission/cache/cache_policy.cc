@@ -282,8 +282,8 @@ std::optional<Duration> CachePolicy::ChooseSpan(const PlacedTitle& title, const 
     return compute_size(count) <= cache_size / kCacheSlotCount;
   });
   const int64_t bin_count = kMinBinCount + std::max<int64_t>(end - bin_counts.begin() - 1, 0);
-  // A title is in at least two cohorts at a time, and a whole copy takes no lasting origin rate.
-  if (compute_size(0) <= std::min(compute_size(bin_count) * 2, cache_size)) {
+  if (compute_size(0) <=
+      std::min(std::max(compute_size(bin_count), cache_size / kCacheSlotCount), cache_size)) {
     span = 0s;
   } else if (compute_size(bin_count) <= cache_size) {
     span = bin_count * Audience::kBinDuration;
