@@ -41,11 +41,23 @@ The two columns also differ by the calls through relays and by the faster start.
 is cut off from the relays. It passed with the first version of the waiters and without those calls, and was not traced further.
 The gain in plays beside a few waiters has only a unit test, and the stream lists were not timed.
 
+## Waking instead of polling
+
+With cache windows, thousands of streams wait at once, and their failing searches were most of the planner's time. Profiles of `plan` with one region of 30 relays:
+
+| Poll | Share of the time | Now |
+|---|---|---|
+| Every cached stream proved twice a second that its fills supply it | Over half of a two-hour release | `CacheIndex` counts the changes of each relay's fills. A playing stream is checked again only when that count has changed for its relay or its backup relay |
+| Every stream below the top searched for an upgrade every 0.7 s | 90 to 96%, once seeks out of windows started in the lowest rendition | `UpgradeWaiters`: after a failure on a link with over 8 waiters, they sleep until its headroom has grown by one stream, a fill has reached them, or one block of the ledger has passed. Each wake ends at its first failure |
+| Every direct stream of a cached title looked for a copy | Not separated | It backs off by a quarter of its plan's age, up to 10 s |
+
+The woken waiters are served in the order of the scan, not of their arrival. That needs no ordered list, and the scan continues where it stopped, so none starves.
+The two-hour release of a tenth of the size took 48 s of CPU time before, and 10 s after; the three-hour evening 436 s and 208 s, with 40% more viewers.
+
 ## Remaining steps
 
-1. Waiters still poll: `PathRepair` and `BatchReplanner` scan the table twice a second, and viewers call again. Freed capacity should wake the
-   first waiters. `WaitLists` has their keys, but a `WaitList` needs them in order too. The lifetimes then go. A returning viewer's is 4 s
-   instead of 1.5 s, because its client backs off to 3 s, and plays took its capacity between two calls.
+1. Only upgrades and cached streams are woken. `PathRepair` and `BatchReplanner` still visit each entry twice a second, which is 5% of a large `plan`, and
+   viewers call again. So the lifetimes remain. A returning viewer's is 4 s instead of 1.5 s, because its client backs off to 3 s, and plays took its capacity between two calls.
 2. `kFailover` and `kReturningViewer` should make playing streams shed quality. Their claims are the amount to shed.
 3. The seek and resume headrooms, the seek reserves, `FindLinkWithRestartableFill` and the plays' `first_arrival_time` are still separate rules.
 4. `FindStreamsOfResource` and `SetSharedLink` still scan all streams, and no list has the backups of a node.

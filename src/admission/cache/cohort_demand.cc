@@ -171,8 +171,7 @@ void DemandEstimator::AppendDemands(Key key, std::vector<CohortDemand>& demands)
   const bool needs_seek_copies = rate > origin_limit && mean_count >= kMinSeekViewerCount &&
                                  audiences_.large_keys().contains(key) &&
                                  can_cover(title.title->renditions().back().mean_rate());
-  // The windows of a burst need the origins first.
-  const bool expects_seeks = !burst_keys_.contains(key) && can_cover(target.SumMeanRates());
+  const bool expects_seeks = can_cover(target.SumMeanRates());
   if (needs_seek_copies) {
     for (Cohort cohort = Cohort::FromClockOrigin(now - duration, span); cohort.start_time <= now;
          cohort.start_time += span) {

@@ -1,7 +1,6 @@
 #include "admission/cache/window_acceleration.h"
 
 #include <algorithm>
-#include <ranges>
 
 namespace wavelength {
 namespace {
@@ -36,8 +35,7 @@ Rate ChooseCatchUpRate(Ledger& ledger, const Reservation& window) {
     const auto free_floor =
         static_cast<int64_t>(kAcceleratedFloorFraction * link->budget.floor_limit) -
         link->GetBounds().floor;
-    const int64_t free_load = std::min<int64_t>(free_floor, link->FindHeadroom() / 2) -
-                              link->waiters.GetClaim(WaiterKind::kCacheFill).floor;
+    const int64_t free_load = std::min<int64_t>(free_floor, link->FindHeadroom() * 3 / 4);
     rate = std::min(rate, window.fetch_floor + Rate(ledger.scale().ConvertToAmount(free_load)));
   }
   return rate;
@@ -45,8 +43,9 @@ Rate ChooseCatchUpRate(Ledger& ledger, const Reservation& window) {
 
 }  // namespace
 
-void AccelerateWindows(Ledger& ledger, StreamTable& streams, StreamPlacer& placer,
-                       std::vector<StreamChange>& changes) {
+std::vector<const PlannedStream*> AccelerateWindows(Ledger& ledger, StreamTable& streams,
+                                                    StreamPlacer& placer,
+                                                    std::vector<StreamChange>& changes) {
   const LedgerTime now = ledger.now();
   std::vector<std::tuple<int, bool, LedgerTime, StreamId>> windows;
   for (const PlannedStream* fill : streams.cache().ListFills()) {
@@ -61,7 +60,8 @@ void AccelerateWindows(Ledger& ledger, StreamTable& streams, StreamPlacer& place
     windows.emplace_back(pair_index, plan.rendition() == 0, plan.clock_origin, fill->id);
   }
   std::ranges::sort(windows);
-  for (const StreamId id : std::views::elements<3>(windows)) {
+  std::vector<const PlannedStream*> slow_windows;
+  for (const auto& [pair_index, is_top, start_time, id] : windows) {
     const StreamTableEntry& entry = streams.GetEntry(id);
     if (entry.is_pending || !entry.uses_origin || !ledger.topology().IsUp(entry.path.relay)) {
       continue;
@@ -71,8 +71,11 @@ void AccelerateWindows(Ledger& ledger, StreamTable& streams, StreamPlacer& place
     if (rate > window.reservation.fill_rate * 2 &&
         !placer.ChangeFillRate(window, rate, Priority::kUpgrade)) {
       changes.push_back(window.MakePathChange(pb::CAUSE_CACHE_FILL));
+    } else if (pair_index == 0) {
+      slow_windows.push_back(&window);
     }
   }
+  return slow_windows;
 }
 
 }  // namespace wavelength

@@ -9,7 +9,9 @@ inline constexpr Duration kWindowCatchUpTime = 20s;
 
 // Lets the windows that began behind their cohorts catch up, within a share of the origins. The
 // first two copies of each cohort precede all others, and the lowest rendition precedes the top.
-void AccelerateWindows(Ledger& ledger, StreamTable& streams, StreamPlacer& placer,
-                       std::vector<StreamChange>& changes);
+// Returns those of the first two copies that remain slow, in that order.
+std::vector<const PlannedStream*> AccelerateWindows(Ledger& ledger, StreamTable& streams,
+                                                    StreamPlacer& placer,
+                                                    std::vector<StreamChange>& changes);
 
 }  // namespace wavelength

@@ -88,6 +88,12 @@ bool WindowPolicy::IsWindowOpening(const PlannedStream& stream) {
   });
 }
 
+bool WindowPolicy::AreOriginsAwaited(const PlacedTitle& title) const {
+  return !full_origins_.empty() &&
+         std::ranges::all_of(ledger_.topology().FindOrigins(title),
+                             [&](NodeIndex origin) { return full_origins_.contains(origin); });
+}
+
 Rate WindowPolicy::FindUsableEgress(NodeIndex relay) {
   LedgerResource& egress = ledger_.GetResource({relay});
   const LoadUnits free_load = std::max(egress.budget.limit - egress.GetBounds().peak_demand, 0);
@@ -201,7 +207,11 @@ Bytes WindowPolicy::SupplySeekCopies(std::span<const CohortDemand> demands, Byte
     const Bytes copy_size = fills_.GetCopySize(seeks.target) * kMinCopyCount;
     if (size + copy_size > max_size) break;
     size += copy_size;
-    SupplyCohort(seeks);
+    if (AreOriginsAwaited(*seeks.target.title)) {
+      KeepCopies(seeks);
+    } else {
+      SupplyCohort(seeks);
+    }
   }
   return size;
 }
@@ -238,7 +248,9 @@ void WindowPolicy::SupplyRegion(std::vector<CohortDemand>& demands) {
             kMinCopyCount;
     if (!IsWorthCopy(*demand, ledger_.now())) continue;
     // The space that becomes free is for the first cohort that lacks it.
-    if (first_unsupplied != nullptr) {
+    if (first_unsupplied != nullptr ||
+        (demand->viewer_count < AudienceIndex::kMinViewerCount && demand->expected_count == 0 &&
+         AreOriginsAwaited(*demand->target.title))) {
       KeepCopies(*demand);
     } else if (!SupplyCohort(*demand)) {
       first_unsupplied = demand;
@@ -346,6 +358,21 @@ void WindowPolicy::ReserveCaches(const Region& region, bool has_demand) {
   }
 }
 
+void WindowPolicy::ClaimCatchUpRates(std::span<const PlannedStream* const> slow_windows) {
+  std::set<AudienceIndex::Key> keys;
+  for (const PlannedStream* window : slow_windows) {
+    if (!keys.emplace(window->title_version(), window->region->index).second) continue;
+    const CopyTarget target{window->title, window->region};
+    // A protected stream is a user of two copies.
+    const int64_t viewer_count = streams_.cache().CountUsers(window->title_version()) / 2;
+    if (GetTopRate(*target.title) * viewer_count < fills_.SumOriginLimits(target)) continue;
+    const Rate rate = window->reservation.relay_buffer_size / kWindowCatchUpTime;
+    if (fills_.AwaitViewerLinks(target, {{window->reservation.path.origin}}, rate)) {
+      full_origins_.insert(window->reservation.path.origin);
+    }
+  }
+}
+
 void WindowPolicy::ClearOrigin(NodeIndex origin, std::vector<StreamChange>& changes) {
   LedgerResource& link = ledger_.GetResource({origin});
   const WaiterClaim claim = link.waiters.GetClaim(WaiterKind::kCacheFill);
@@ -392,7 +419,7 @@ void WindowPolicy::MaintainWindows(std::vector<StreamChange>& changes) {
       SupplyRegion(demands);
       ReserveSeekRate(demands);
     }
-    AccelerateWindows(ledger_, streams_, placer_, changes);
+    ClaimCatchUpRates(AccelerateWindows(ledger_, streams_, placer_, changes));
   }
   for (const NodeIndex origin : full_origins_) ClearOrigin(origin, changes);
   fills_.ReportStartedFills(changes);

@@ -62,8 +62,12 @@ class WindowPolicy {
   void ReserveSeekRate(std::span<const CohortDemand> demands);
   // Keeps the unused cache of each relay free of smoothing, or else releases it.
   void ReserveCaches(const Region& region, bool has_demand);
+  // Whether an earlier cohort of this round waits for them. Windows for later seeks yield to it.
+  bool AreOriginsAwaited(const PlacedTitle& title) const;
   // The part of the relay's free egress on which one cohort can count.
   Rate FindUsableEgress(NodeIndex relay);
+  // For each title that exceeds its origins, lets one window in each region wait for its rate.
+  void ClaimCatchUpRates(std::span<const PlannedStream* const> slow_windows);
   // Moves other streams to their other replicas until the waiting fills fit `origin`.
   void ClearOrigin(NodeIndex origin, std::vector<StreamChange>& changes);
 
