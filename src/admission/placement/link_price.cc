@@ -11,6 +11,8 @@ constexpr double kMaxPricedHeadroomFraction = 0.5;
 constexpr size_t kFirstPricedBlock = 2;
 // A block that is this fraction of the limit below the peak has 1/e of the peak's price.
 constexpr double kPriceDecayFraction = 0.015;
+// Most blocks are so far below the peak that their price is less than a rate's rounding.
+constexpr double kMinExponent = -20;
 
 }  // namespace
 
@@ -28,8 +30,9 @@ LinkPrice::LinkPrice(const BlockLoad& load, LoadUnits limit, LedgerTime now)
     peak = std::max(peak, load.GetBlock(block));
   }
   for (size_t block = kFirstPricedBlock; block < kBlockCount; ++block) {
-    const double weight = std::exp((load.GetBlock(block) - peak) / (kPriceDecayFraction * limit));
-    weight_sums_[block + 1] = weight_sums_[block] + weight;
+    const double exponent = (load.GetBlock(block) - peak) / (kPriceDecayFraction * limit);
+    weight_sums_[block + 1] =
+        weight_sums_[block] + (exponent > kMinExponent ? std::exp(exponent) : 0);
   }
 }
 
