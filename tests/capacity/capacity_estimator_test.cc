@@ -100,6 +100,21 @@ TEST_F(CapacityEstimatorTest, MediaAloneProvesALoadedLink) {
   EXPECT_EQ(padding_, 0_B);
 }
 
+TEST_F(CapacityEstimatorTest, MediaLeavesBelowTheLimitUnlessItNeedsTheWholeLink) {
+  const auto measure_pacing_fraction = [&] {
+    double sum = 0;
+    for (int count = 0; count < 10 * kSlotsPerCycle; ++count) {
+      RunSlot();
+      sum += estimator_.GetPacingRate(now_) / kLinkRate;
+    }
+    return sum / (10 * kSlotsPerCycle);
+  };
+  StartLoad(kUsableRate, 700_Mbps);
+  EXPECT_LT(measure_pacing_fraction(), 0.93);
+  StartLoad(kUsableRate, kUsableRate);
+  EXPECT_GT(measure_pacing_fraction(), 0.99);
+}
+
 TEST_F(CapacityEstimatorTest, PaddingTakesUnderFourPercentOfAnIdleLink) {
   StartLoad(Rate(), Rate());
   RunFor(10s);

@@ -40,6 +40,9 @@ constexpr double kMaxLinkHeadroomFraction = 0.25;
 // on a shared link, but only a drop of over 90% overcommits one with less demand than this.
 constexpr double kIdleDemandFraction = 0.1;
 
+// Of the limit, outside offers. Acknowledgements and handshakes take up to 3% of a link, and TCP
+// sends writes unevenly, so a batch at the full rate would leave a queue.
+constexpr double kMinRoutinePacingFraction = 0.9;
 // A queue of up to this time comes from the bursts of several senders, and drains by itself.
 constexpr Duration kToleratedBacklogTime = 10ms;
 // The pacing rate drains the rest within this time, which is several times the delay of a sample.
@@ -124,7 +127,11 @@ void CapacityEstimator::StartCycle(Instant now) {
   }
   const bool may_skip =
       kind_ == LinkKind::kNode || demands_.back().rate < limit_.ScaleBy(kIdleDemandFraction);
-  if (may_skip && FindProvenRate(now + kBatchCycle + kMaxOfferTime) >= sufficient_rate_) return;
+  // Without timestamps, a cycle without a proof counts as a sign of a drop.
+  if (may_skip && !history_.lacks_timestamps() &&
+      FindProvenRate(now + kBatchCycle + kMaxOfferTime) >= sufficient_rate_) {
+    return;
+  }
   StartOffer(now, /*is_immediate=*/false);
 }
 
@@ -207,7 +214,12 @@ std::optional<LinkOffer> CapacityEstimator::GetOffer(Instant now) const {
 
 Rate CapacityEstimator::GetPacingRate(Instant now) const {
   if (is_measuring_drop()) return detector_.HasLongBacklog(limit_) ? *GetMeasuringRate() : limit_;
-  const Rate rate = test_proof_ && now < offer_.end_time ? offer_.rate : limit_;
+  // Media that fills the routine rate for a cycle gets the whole link.
+  const Rate routine_rate =
+      std::clamp(history_.ComputeMeanRate(now - kBatchCycle).ScaleBy(kOfferRatio),
+                 limit_.ScaleBy(kMinRoutinePacingFraction), limit_);
+  const Rate offer_rate = test_proof_ ? offer_.rate : limit_;
+  const Rate rate = now < offer_.end_time ? offer_rate : routine_rate;
   const Duration excess = std::max(detector_.GetBacklogTime(limit_) - kToleratedBacklogTime, 0us);
   return rate.ScaleBy(std::max(1 - ToSeconds(excess) / ToSeconds(kDrainTime), kMinPacingFraction));
 }

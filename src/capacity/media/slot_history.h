@@ -45,6 +45,7 @@ class SlotHistory {
                                     Duration counting_error) const;
   // The mean rate of the slots that began at `start_time` or later, without their withheld time.
   Rate ComputeMeanRate(Instant start_time) const;
+  bool lacks_timestamps() const { return !slots_.empty() && slots_.front().lacks_timestamps; }
 
  private:
   std::deque<LinkSlot> slots_;  // The newest is first. Each has a queue_delay.

@@ -48,6 +48,16 @@ TEST(ShardReport, NamesAQuarantinedRelay) {
   EXPECT_EQ(ListProblems(report).at(0).kind, "node_quarantined");
 }
 
+TEST(ShardReport, WarnsOfANodeWhoseTimestampsGetNoReply) {
+  ScriptedShard shard;
+  ShardReport report = MakeReport(shard, 0);
+  report.status.nodes.at(2).resources.front().whole_link.set_lacks_timestamps(true);
+  const std::vector<ClusterProblem> problems = ListProblems(report);
+  ASSERT_EQ(problems.size(), 1);
+  EXPECT_EQ(problems[0].kind, "timestamps_blocked");
+  EXPECT_EQ(problems[0].subject, "relay-0");
+}
+
 TEST(ShardReport, StandbyShowsConnectedNodesAsUp) {
   ScriptedShard shard;
   shard.RunFor(1s);

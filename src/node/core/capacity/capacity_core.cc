@@ -7,11 +7,10 @@
 namespace wavelength {
 namespace {
 
-// A worker's timer has a resolution of 1 ms and can be as late again. The link must stay busy
-// meanwhile, and its queue must stay near kMinQueueDelay.
-constexpr Duration kPacerBurst = 4ms;
 // A wakeup of a node with ample CPU time is at most this late.
 constexpr Duration kTimerResolution = 1ms;
+// A worker sleeps for one tick of its timer, and the link stays busy if it wakes a tick late.
+constexpr Duration kPacerBurst = 2 * kTimerResolution;
 // A takeover ends sooner, so origins leave the ledger time only of a shard that has stopped.
 constexpr Duration kShardTimeout = 3s;
 // The longest step interval is four cycles, so their mean includes every stream.
