@@ -34,12 +34,9 @@ void SimulatedLink::DeliverUntil(Duration now) {
     const Bytes size(MultiplyDivideFloor(transfer.remaining_size.count(),
                                          (time - delivery_time_).count(),
                                          (transfer.end_time - delivery_time_).count()));
-    // A transfer keeps its end time after a drop, but must not prove the link's former rate.
-    const Bytes max_size = goodput * (time - delivery_time_ + 1us);
     delivery_time_ = time;
     transfer.remaining_size -= size;
-    (transfer.kind == TrafficKind::kMedia ? totals_.media : totals_.padding) +=
-        std::min(size, max_size);
+    (transfer.kind == TrafficKind::kMedia ? totals_.media : totals_.padding) += size;
     if (time == transfer.end_time) queue_.pop_front();
   }
   delivery_time_ = now;
