@@ -64,6 +64,12 @@ IoResult StreamSocket::Write(std::string_view data) {
 }
 
 IoResult StreamSocket::ReadVector(std::span<const iovec> buffers) {
+  if (!unread_input_.empty()) {
+    const size_t size =
+        unread_input_.copy(static_cast<char*>(buffers[0].iov_base), buffers[0].iov_len);
+    unread_input_ = unread_input_.substr(size);
+    return {IoStatus::kOk, size};
+  }
   if (tls_) return tls_->ReadData(IovecRange(buffers));
   msghdr message = MakeMessageHeader(buffers);
   const ssize_t size = recvmsg(descriptor(), &message, 0);
@@ -76,7 +82,9 @@ IoResult StreamSocket::WriteVector(std::span<const iovec> buffers) {
   return ConvertSystemResult(sendmsg(descriptor(), &message, MSG_NOSIGNAL), IoStatus::kWantWrite);
 }
 
-bool StreamSocket::HasBufferedInput() const { return tls_ && tls_->HasBufferedInput(); }
+bool StreamSocket::HasBufferedInput() const {
+  return !unread_input_.empty() || (tls_ && tls_->HasBufferedInput());
+}
 
 void StreamSocket::ShutdownWrite() {
   if (tls_) tls_->SendCloseNotify();

@@ -3,6 +3,7 @@
 #include <sys/uio.h>
 
 #include <span>
+#include <string>
 #include <string_view>
 
 #include "base/file_descriptor.h"
@@ -78,6 +79,8 @@ class StreamSocket {
   IoResult Write(std::string_view data);
   IoResult ReadVector(std::span<const iovec> buffers);
   IoResult WriteVector(std::span<const iovec> buffers);
+  // Makes the next reads return `input` first.
+  void UnreadInput(std::string_view input) { unread_input_.insert(0, input); }
   // True if a read would return data or the end of the stream that a poller cannot see.
   bool HasBufferedInput() const;
 
@@ -96,6 +99,7 @@ class StreamSocket {
  private:
   FileDescriptor descriptor_;
   std::unique_ptr<TlsStream> tls_;
+  std::string unread_input_;
 };
 
 }  // namespace wavelength

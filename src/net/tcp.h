@@ -70,6 +70,10 @@ class TcpServer {
 
   // The bound address, with the actual port.
   virtual const std::string& address() const = 0;
+
+  // Writes `unsent_output` to a connection that a handler has passed on, and then runs the handler
+  // for it again. Thread-safe.
+  virtual void ResumeConnection(StreamSocket socket, std::string unsent_output) = 0;
 };
 
 }  // namespace wavelength

@@ -18,6 +18,8 @@ namespace {
 
 constexpr Duration kResolveTimeout = 1min;
 constexpr Duration kHandshakeTimeout = 5s;
+// A client has given up its next request by then.
+constexpr Duration kResumeTimeout = 5s;
 constexpr Duration kAcceptRetryDelay = 100ms;
 // For other threads to close evicted connections.
 constexpr Duration kEvictionDelay = 1ms;
@@ -81,6 +83,11 @@ class ThreadedTcpServer final : public TcpServer {
 
   const std::string& address() const override { return address_; }
 
+  void ResumeConnection(StreamSocket socket, std::string unsent_output) override {
+    SpawnTask(loops_[next_loop_index_++ % thread_count_].executor(),
+              ServeResumedConnection(std::move(socket), std::move(unsent_output)));
+  }
+
  private:
   // A loop that is blocked or lacks CPU time delays its connections, and cannot report that itself.
   Duration CheckLoopDelay() {
@@ -139,8 +146,8 @@ class ThreadedTcpServer final : public TcpServer {
         std::make_unique<EvictableScope>(*connection.slot, connection.socket.descriptor());
     if (options_.tls)
       return SpawnTask(loops_.back().executor(), QueueHandshake(std::move(connection)));
-    next_loop_index_ = (next_loop_index_ + 1) % thread_count_;
-    SpawnTask(loops_[next_loop_index_].executor(), ServeConnection(std::move(connection)));
+    SpawnTask(loops_[next_loop_index_++ % thread_count_].executor(),
+              ServeConnection(std::move(connection)));
   }
 
   Task<> QueueHandshake(AcceptedConnection connection) {
@@ -173,6 +180,22 @@ class ThreadedTcpServer final : public TcpServer {
     co_await ServeConnection(std::move(connection));
   }
 
+  Task<> ServeResumedConnection(StreamSocket stream, std::string unsent_output) {
+    TcpEndpoint peer;
+    auto peer_size = static_cast<socklen_t>(peer.capacity());
+    if (getpeername(stream.descriptor(), peer.data(), &peer_size) != 0) co_return;
+    ConnectionSlot slot(connections_, peer.address());
+    {
+      const Executor executor = co_await kCurrentExecutor;
+      AsyncSocket socket(executor, std::move(stream));
+      const EvictableScope evictable(slot, socket.stream().descriptor());
+      const Status status = co_await socket.WriteAll(unsent_output, ReadClock() + kResumeTimeout);
+      if (!status) co_return;
+      stream = socket.Release();
+    }
+    co_await handler_(std::move(stream), FormatIpAddress(peer.address()), slot);
+  }
+
   Task<> ServeConnection(AcceptedConnection connection) {
     connection.evictable.reset();
     co_await handler_(std::move(connection.socket), std::move(connection.peer_ip),
@@ -185,7 +208,7 @@ class ThreadedTcpServer final : public TcpServer {
   const std::string refusal_;
   const size_t thread_count_;  // That serve connections.
   ConnectionTable connections_;
-  size_t next_loop_index_ = 0;
+  std::atomic<size_t> next_loop_index_ = 0;
   Instant check_time_;
   std::atomic<size_t> pending_check_count_ = 0;
   HandshakeQueue handshakes_{options_, thread_count_};

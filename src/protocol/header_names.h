@@ -32,6 +32,10 @@ inline constexpr const char* kWithMediaParameter = "with_media";
 // The JSON reply of the call, unless it was a locate.
 inline constexpr const char* kStreamHeader = "Wavelength-Stream";
 
+// A value of Connection, which no proxy passes on: the relay ends this media response when a PATCH
+// arrives on its connection, and then answers that.
+inline constexpr const char* kPipeliningOption = "wavelength-pipelining";
+
 // The time, in microseconds, from the arrival of the call until it became a media request.
 inline constexpr const char* kCallTimeHeader = "Wavelength-Call-Time-Us";
 

@@ -157,6 +157,45 @@ def stop_on_media_connection(relay_url, stream_id=None):
     return played_id, "closed"
 
 
+def read_response_header(file):
+    """Returns the status and the fields."""
+    return int(file.readline().split()[1]), http.client.parse_headers(file)
+
+
+def read_chunk(file):
+    return file.read(int(file.readline(), 16) + 2)[:-2]
+
+
+def test_relay_ends_its_media_for_a_seek_or_a_pause_on_the_same_connection(start_relays):
+    parts = urlsplit(wait_for_relays(start_relays())["relay-0"])
+    with (socket.create_connection((parts.hostname, parts.port), timeout=30) as connection,
+          connection.makefile("rb") as file):
+        def send_call(method, target, fields):
+            body = json.dumps(fields)
+            connection.sendall(f"{method} {target} HTTP/1.1\r\nHost: relay\r\n"
+                               f"Content-Length: {len(body)}\r\n\r\n{body}".encode())
+
+        def read_media_start():
+            status, headers = read_response_header(file)
+            assert status == 200 and "wavelength-pipelining" in headers.get_all("Connection")
+            assert read_chunk(file)
+            return json.loads(headers["Wavelength-Stream"])
+
+        send_call("POST", "/v1/streams?with_media=1", PLAY)
+        path = "/v1/streams/" + read_media_start()["id"]
+        for position_s in (300, 100):
+            send_call("PATCH", path + "?with_media=1", {"position_s": position_s})
+            while read_chunk(file):
+                pass
+            assert position_s - 10 < read_media_start()["position_s"] <= position_s
+        send_call("PATCH", path, {"paused": True})
+        while read_chunk(file):
+            pass
+        status, headers = read_response_header(file)
+        reply = json.loads(file.read(int(headers["Content-Length"])))
+        assert (status, reply["state"]) == (200, "paused")
+
+
 def test_relay_confirms_only_an_executed_stop_on_a_media_connection(start_relays):
     cluster = start_relays()
     relay_url = wait_for_relays(cluster)["relay-0"]

@@ -46,6 +46,19 @@ MediaRead MediaConnection::Read(std::span<char> buffer, size_t max_size) {
   return read;
 }
 
+StreamSocket MediaConnection::ReleaseSocket() {
+  socket_.UnreadInput(unparsed_input_ + early_input_);
+  return std::move(socket_);
+}
+
+bool MediaConnection::accepts_pipelining() const {
+  return parser_->is_header_done() && !parser_->is_done() &&
+         std::ranges::any_of(parser_->head().headers, [](const auto& field) {
+           const auto& [name, value] = field;
+           return name == "Connection" && value == kPipeliningOption;
+         });
+}
+
 IoResult MediaConnection::ReadInput(std::span<char> buffer) {
   if (early_input_.empty()) return socket_.Read(buffer);
   const size_t size = early_input_.copy(buffer.data(), buffer.size());

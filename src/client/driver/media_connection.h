@@ -34,6 +34,11 @@ class MediaConnection {
   // Reads once from the socket, at most `max_size` bytes. `buffer` must exceed kMaxHttpHeaderSize.
   MediaRead Read(std::span<char> buffer, size_t max_size);
 
+  // After a read with State::kEnded. The socket's input is what followed the response.
+  StreamSocket ReleaseSocket();
+  // Whether the relay ends its response for a PATCH on this connection, and then answers that.
+  bool accepts_pipelining() const;
+
   StreamSocket& socket() { return socket_; }
   // Whether Read can return data although the poller reports none.
   bool may_have_buffered_input() const { return socket_.is_encrypted() || !early_input_.empty(); }

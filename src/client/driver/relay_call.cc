@@ -26,7 +26,7 @@ RelayCall::RelayCall(ClientContext& context, const UrlParts& url, const HttpRequ
 
 RelayCall::~RelayCall() {
   // An orderly close would deliver the request after a partition ends.
-  if (socket_) SetResetOnClose(ReleaseSocket().descriptor(), true);
+  if (socket_ || ending_media_) SetResetOnClose(ReleaseSocket().descriptor(), true);
 }
 
 void RelayCall::Start(std::shared_ptr<RelayConnector> connector, Duration timeout,
@@ -37,12 +37,23 @@ void RelayCall::Start(std::shared_ptr<RelayConnector> connector, Duration timeou
   connector_->AwaitConnection([call = weak_from_this()](Result<StreamSocket> socket) {
     if (const auto self = call.lock()) self->SendRequest(std::move(socket));
   });
+  StartTimer(timeout);
+}
+
+void RelayCall::Start(MediaConnection media, Duration timeout, Handler handler) {
+  handler_ = std::move(handler);
+  if (!WriteRequest(media.socket())) return StartTimer(0s);
+  ending_media_ = std::move(media);
+  StartTimer(timeout);
+}
+
+void RelayCall::StartTimer(Duration timeout) {
   timer_.expires_after(timeout);
   timer_.async_wait([call = weak_from_this()](const boost::system::error_code& error) {
     const auto self = call.lock();
     if (!self || error) return;
     // If this process was delayed, the response may be waiting.
-    if (self->socket_) self->HandleReadable();
+    if (self->socket_ || self->ending_media_) self->HandleReadable();
     self->FailCall({ErrorCode::kTimeout, "the call has timed out"});
   });
 }
@@ -50,20 +61,35 @@ void RelayCall::Start(std::shared_ptr<RelayConnector> connector, Duration timeou
 void RelayCall::SendRequest(Result<StreamSocket> socket) {
   connector_.reset();
   if (!socket) return FailCall(socket.error());
+  if (const Status status = WriteRequest(*socket); !status) return FailCall(status.error());
+  socket_ = *std::move(socket);
+}
+
+Status RelayCall::WriteRequest(StreamSocket& socket) {
   request_time_ = ReadClock();
   // The send buffer of a connection without a pending request holds the whole request.
-  const IoResult result = socket->Write(request_text_);
+  const IoResult result = socket.Write(request_text_);
   if (result.status != IoStatus::kOk || result.size != request_text_.size()) {
-    return FailCall(MakePeerClosedError());
+    return MakePeerClosedError();
   }
-  if (const Status status = context_.poller.AddSocket(socket->descriptor(), *this); !status) {
-    return FailCall(status.error());
+  return context_.poller.AddSocket(socket.descriptor(), *this);
+}
+
+bool RelayCall::DiscardMedia() {
+  using enum MediaRead::State;
+  MediaRead::State state = kOpen;
+  while (state == kOpen) state = ending_media_->Read(context_.read_buffer, SIZE_MAX).state;
+  if (state == kEnded) {
+    socket_ = std::exchange(ending_media_, std::nullopt)->ReleaseSocket();
+  } else if (state != kDrained) {
+    FailCall(MakePeerClosedError());
   }
-  socket_ = *std::move(socket);
+  return state == kEnded;
 }
 
 void RelayCall::HandleReadable() {
   const auto self = shared_from_this();
+  if (ending_media_ && !DiscardMedia()) return;
   const std::span<char> buffer = std::span(context_.read_buffer).first(kReadSize);
   while (true) {
     const IoResult result = socket_->Read(buffer);
@@ -114,11 +140,12 @@ void RelayCall::CompleteResponse() {
 void RelayCall::FailCall(const Error& error) {
   if (!handler_) return;
   connector_.reset();
-  if (socket_) SetResetOnClose(ReleaseSocket().descriptor(), true);
+  if (socket_ || ending_media_) SetResetOnClose(ReleaseSocket().descriptor(), true);
   std::exchange(handler_, nullptr)(error.WithContext(base_url_));
 }
 
 StreamSocket RelayCall::ReleaseSocket() {
+  if (ending_media_) socket_ = std::exchange(ending_media_, std::nullopt)->ReleaseSocket();
   context_.poller.RemoveSocket(socket_->descriptor(), *this);
   return *std::exchange(socket_, std::nullopt);
 }

@@ -36,8 +36,14 @@ class RelayCall final : public std::enable_shared_from_this<RelayCall>, private 
   void Start(std::shared_ptr<RelayConnector> connector, Duration timeout, Handler handler);
   // False for a connection that has carried an earlier call, since its relay may have failed.
   bool has_completed_tls_handshake() const { return socket_ && is_https_ && is_new_connection_; }
+  // The same on a connection that accepts pipelining. The rest of its media is discarded.
+  void Start(MediaConnection media, Duration timeout, Handler handler);
 
  private:
+  void StartTimer(Duration timeout);
+  Status WriteRequest(StreamSocket& socket);
+  // Returns true once the media response has ended.
+  bool DiscardMedia();
   void SendRequest(Result<StreamSocket> socket);
   void HandleReadable() override;
   // Returns true once the response is complete or has become a media response.
@@ -57,6 +63,7 @@ class RelayCall final : public std::enable_shared_from_this<RelayCall>, private 
   std::shared_ptr<RelayConnector> connector_;  // Until socket_ is set.
   std::optional<StreamSocket> socket_;         // Registered with the poller.
   bool is_new_connection_ = false;
+  std::optional<MediaConnection> ending_media_;  // Has the socket instead, until its response ends.
   Instant request_time_;
   std::unique_ptr<HttpParser> parser_ = HttpParser::Create(HttpParser::Kind::kResponse);
   std::string input_;  // Every byte of the response so far.

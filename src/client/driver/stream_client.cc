@@ -90,6 +90,21 @@ void StreamClient::SendRelayCall(const CallAttempt& attempt, const StreamCall& c
   }
   const UrlParts url = SplitUrlOrEmpty(attempt.server.relay_url);
   if (call.kind == StreamCallKind::kStop && SendMediaStop(attempt, url, request)) return;
+  const Bytes offset = call.kind == StreamCallKind::kLocate ? call.client_position->offset : 0_B;
+  const auto relay_call = std::make_shared<RelayCall>(context_, url, request, offset);
+  relay_calls_.push_back({attempt, relay_call});
+  RelayCall::Handler handler = [client = weak_from_this(), attempt,
+                                url](Result<RelayResponse> response) {
+    if (const auto self = client.lock()) {
+      self->HandleRelayResponse(attempt, url, std::move(response));
+      self->ScheduleTimer();
+    }
+  };
+  if (request.method == "PATCH" && closed_media_ && closed_media_->accepts_pipelining() &&
+      SplitUrlOrEmpty(media_location_).address == url.address) {
+    return relay_call->Start(*std::exchange(closed_media_, std::nullopt), attempt.timeout,
+                             std::move(handler));
+  }
   std::shared_ptr<RelayConnector> connector = TakeIdleConnection(url, kMaxIdleConnectionAge);
   if (!connector) {
     // No playing viewer stalls while the handshake of a play or a stop waits.
@@ -100,16 +115,7 @@ void StreamClient::SendRelayCall(const CallAttempt& attempt, const StreamCall& c
         core_.timeouts().GetConnectHedgeDelay(), attempt.timeout,
         is_deferrable ? HandshakeUrgency::kDeferrable : HandshakeUrgency::kUrgent);
   }
-  const Bytes offset = call.kind == StreamCallKind::kLocate ? call.client_position->offset : 0_B;
-  const auto relay_call = std::make_shared<RelayCall>(context_, url, request, offset);
-  relay_calls_.push_back({attempt, relay_call});
-  relay_call->Start(std::move(connector), attempt.timeout,
-                    [client = weak_from_this(), attempt, url](Result<RelayResponse> response) {
-                      if (const auto self = client.lock()) {
-                        self->HandleRelayResponse(attempt, url, std::move(response));
-                        self->ScheduleTimer();
-                      }
-                    });
+  relay_call->Start(std::move(connector), attempt.timeout, std::move(handler));
 }
 
 bool StreamClient::SendMediaStop(const CallAttempt& attempt, const UrlParts& url,

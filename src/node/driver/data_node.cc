@@ -111,8 +111,16 @@ Status DataNode::Start(HttpRouter router, std::function<void(MetricRegistry&)> u
 }
 
 void DataNode::Stop() {
-  http_server_ = nullptr;
+  {
+    const std::lock_guard lock(http_server_mutex_);
+    http_server_ = nullptr;
+  }
   link_.Stop();
+}
+
+void DataNode::ResumeConnection(StreamSocket socket, std::string unsent_output) {
+  const std::lock_guard lock(http_server_mutex_);
+  if (http_server_) http_server_->ResumeConnection(std::move(socket), std::move(unsent_output));
 }
 
 Task<Result<StreamSocket>> DataNode::ConnectToOrigin(std::string origin) {

@@ -62,6 +62,9 @@ class DataNode {
   Rate GetUnreservedEgress() const { return egress_limit_.load() - egress_demand_.load(); }
   TrafficMeter& GetMeter(LinkDirection direction) { return monitor_->GetMeter(direction); }
 
+  // As in TcpServer, for the HTTP listener. After Stop, it closes the connection.
+  void ResumeConnection(StreamSocket socket, std::string unsent_output);
+
   // Fails unless a controller has listed `origin` as a peer.
   Task<Result<StreamSocket>> ConnectToOrigin(std::string origin);
 
@@ -100,6 +103,7 @@ class DataNode {
   std::map<std::string, size_t> probe_counts_by_address_;  // Of the attempts to connect.
   ControllerLink link_;
   std::unique_ptr<CapacityMonitor> monitor_;
+  std::mutex http_server_mutex_;
   std::unique_ptr<TcpServer> http_server_;
 };
 

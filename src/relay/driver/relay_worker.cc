@@ -141,10 +141,19 @@ void RelayWorker::HandleViewerEvents(ViewerConnectionId viewer, uint32_t events,
       core_.HandleViewerClosed(viewer, now);
       return handle_stop_(*stop, connection);
     }
+    if (entry->second->has_pipelined_call()) return ReturnConnection(viewer, now);
   }
   entry->second->WritePendingOutput();
   ScheduleWindowPoll(viewer, *entry->second);
   core_.HandleViewerWritable(viewer, now);
+}
+
+void RelayWorker::ReturnConnection(ViewerConnectionId viewer, Instant now) {
+  const std::shared_ptr<ViewerConnection> connection = viewers_.at(viewer);
+  core_.HandleViewerClosed(viewer, now);
+  thread_.RemoveSocket(connection->descriptor());
+  auto [socket, unsent_output] = connection->AbandonResponse();
+  node_.ResumeConnection(std::move(socket), std::move(unsent_output));
 }
 
 void RelayWorker::HandleOriginEvents(OriginConnection& connection, uint32_t events, Instant now) {

@@ -64,6 +64,8 @@ class RelayWorker final : RelayEffects, WorkerThread::Handler {
   Instant Flush(Instant now) override;
 
   void HandleViewerEvents(ViewerConnectionId viewer, uint32_t events, Instant now);
+  // Passes a connection with a pipelined call back to the HTTP server.
+  void ReturnConnection(ViewerConnectionId viewer, Instant now);
   void ScheduleWindowPoll(ViewerConnectionId viewer, const ViewerConnection& connection);
   void HandleOriginEvents(OriginConnection& connection, uint32_t events, Instant now);
   size_t GetOriginIndex(const std::string& name);

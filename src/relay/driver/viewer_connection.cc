@@ -6,12 +6,14 @@
 #include <algorithm>
 #include <array>
 
+#include "protocol/header_names.h"
 #include "relay/driver/media_http.h"
 #include "relay/driver/stop_parser.h"
 
 namespace wavelength {
 namespace {
 
+constexpr std::string_view kLastChunk = "0\r\n\r\n";
 constexpr Bytes kMaxTlsRecordSize = 16_KiB;
 // Of one record, with any cipher, and of a KeyUpdate before it.
 constexpr Bytes kMaxTlsRecordOverhead = 128_B;
@@ -72,6 +74,7 @@ void ViewerConnection::RefuseRequest(MediaRefusal refusal, std::string_view rela
 
 void ViewerConnection::BeginResponse(const MediaResponse& response, std::string_view relay) {
   const bool is_chunked = !response.has_exact_end && !options_.is_http_1_0;
+  if (is_chunked && !is_persistent()) call_fields_.Add("Connection", kPipeliningOption);
   pending_output_ = FormatMediaHeader(response, relay, is_chunked, std::exchange(call_fields_, {}),
                                       is_persistent() && !options_.is_http_1_0);
   is_chunked_ = is_chunked && !options_.is_head;
@@ -176,6 +179,21 @@ void ViewerConnection::ConfirmStop() {
   socket_.ShutdownWrite();
 }
 
+bool ViewerConnection::has_pipelined_call() const {
+  return is_chunked_ && !is_persistent() && input_.starts_with("PATCH ") &&
+         input_.size() < kMaxStopRequestSize;
+}
+
+std::pair<StreamSocket, std::string> ViewerConnection::AbandonResponse() {
+  // The viewer discards the rest of the body, so zeros can complete its chunk.
+  pending_output_.append(remaining_chunk_size_.count(), '\0');
+  pending_output_.append(chunk_terminator_).append(kLastChunk);
+  flow_.reset();
+  SetResetOnClose(descriptor(), false);
+  socket_.UnreadInput(input_);
+  return {std::move(socket_), std::move(pending_output_)};
+}
+
 Bytes ViewerConnection::CopyToPendingOutput(const PoolMemory& memory, BufferRange range) {
   range.size = std::min(range.size, kMaxTlsRecordSize - Bytes(std::ssize(pending_output_)));
   if (range.size <= 0_B) return 0_B;
@@ -190,7 +208,7 @@ Bytes ViewerConnection::CopyToPendingOutput(const PoolMemory& memory, BufferRang
 void ViewerConnection::EndBody() {
   // A switch may have shortened the stream to less than its last chunk, which cannot be completed.
   if (is_chunked_ && remaining_chunk_size_ == 0_B) {
-    pending_output_.append(chunk_terminator_).append("0\r\n\r\n");
+    pending_output_.append(chunk_terminator_).append(kLastChunk);
     is_chunked_ = false;
   }
   WritePendingOutput();
