@@ -36,6 +36,23 @@ def test_a_drop_keeps_every_promise(name: str, network: str) -> None:
     assert report["max_overcommit_s"] > 0
 
 
+def test_a_drop_suspends_no_viewer_with_a_small_buffer() -> None:
+    report = simulate_scenario(SCENARIO_DIRECTORY / "small_buffer_drop.toml", "regional")
+    assert report["first_violations"] == []
+    assert report["max_overcommit_s"] > 0
+    assert report["suspended_count"] == 0
+
+
+def test_scene_downgrades_admit_a_release_and_outlast_a_relay(tmp_path: Path) -> None:
+    path = tmp_path / "scenario.toml"
+    path.write_text((SCENARIO_DIRECTORY / "scene_downgrades.toml").read_text() +
+                    '[[fault]]\nat_s = 120\naction = "kill"\ntarget = "relay-0"\n')
+    report = simulate_scenario(path, "regional")
+    assert report["first_violations"] == []
+    assert report["refused_count"] == report["suspended_count"] == 0
+    assert report["failover_count"] > 0
+
+
 @pytest.mark.parametrize("network", NETWORKS)
 def test_a_drop_of_an_undeclared_link_keeps_every_promise(network: str, tmp_path: Path) -> None:
     text = (SCENARIO_DIRECTORY / "shared_link_drop.toml").read_text()
