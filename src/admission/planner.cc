@@ -591,6 +591,10 @@ void Planner::RestoreStream(StreamId id, std::shared_ptr<const PlacedTitle> titl
   Reservation decoded = DecodeReservation(stream.ladder, reservation);
   // A cache fill has no client.
   if (SetPlayableRenditions(stream)) stream.renditions = {decoded.rendition(), decoded.rendition()};
+  // The guard margin, on which the renditions depend, may have grown since the admission.
+  if (!decoded.splices.empty()) {
+    stream.renditions.best = std::min(stream.renditions.best, decoded.rendition());
+  }
   state.streams.Insert(std::move(stream));
   state.streams.RestoreReservation(id, std::move(decoded));
   RestoreBurst(state.ledger, state.streams.Get(id).reservation);

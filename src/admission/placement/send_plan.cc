@@ -15,9 +15,9 @@
 namespace wavelength {
 namespace {
 
-// The guard time is half of the buffer, less one tick, and it must outlast the detection of a
-// silent relay; see journal/least-client-buffer.md.
-constexpr Duration kMinBufferDuration = 2 * (kRelaySilenceTimeout + kScheduleTick);
+// The guard time is half of the buffer. With this much, it outlasts a silent relay and a
+// reconnection.
+constexpr Duration kAmpleBufferDuration = 2 * (kRelaySilenceTimeout + kMaxWriteInterval);
 
 // Where schedules are summed, filling more of a client's buffer costs more rate than its smoothing
 // saves, unless that lowers a peak of the sum; see journal/admission-tuning.md.
@@ -30,8 +30,15 @@ constexpr Duration kMaxDowngradedBufferDuration = 25s;
 // so that its relay does not fall silent.
 constexpr double kResidualFloorFraction = 0.125;
 
-Bytes ComputeMinClientBufferSize(const Rendition& rendition) {
-  return std::max(rendition.min_buffer_size(), rendition.mean_rate() * kMinBufferDuration);
+// Below kAmpleBufferDuration, the guard time must outlast the detection of a silent relay in a mean
+// scene, and lost packets in the busiest one; see journal/least-client-buffer.md.
+Bytes ComputeMinClientBufferSize(const PlannedStream& stream, const Rendition& rendition) {
+  const size_t index = rendition.FindScheduleIndex(stream.client_buffer_size).value_or(0);
+  const Bytes guard_size =
+      std::max(rendition.mean_rate() * (kRelaySilenceTimeout + kScheduleTick + stream.guard_margin),
+               rendition.schedules()[index].curve_rate() * (kMinGuardTime + stream.guard_margin));
+  return std::max(rendition.min_buffer_size(),
+                  std::min(guard_size * 2, rendition.mean_rate() * kAmpleBufferDuration));
 }
 
 // Constant floors above the floor limit's share of their streams' mean rates would fill a link
@@ -106,7 +113,7 @@ Duration FindUnreachedPlayoutPosition(const PlannedStream& stream, Duration cloc
 std::optional<Refusal> SetPlayableRenditions(PlannedStream& stream) {
   const Bytes buffer_size = stream.client_buffer_size;
   const auto is_playable = [&](uint32_t index) {
-    return buffer_size >= ComputeMinClientBufferSize(stream.ladder[index]) &&
+    return buffer_size >= ComputeMinClientBufferSize(stream, stream.ladder[index]) &&
            (!stream.access_rate || stream.GetCurveRate(index) <= *stream.access_rate);
   };
   const uint32_t count = stream.ladder.size();
@@ -114,7 +121,7 @@ std::optional<Refusal> SetPlayableRenditions(PlannedStream& stream) {
     stream.renditions = {playable.front(), playable.back()};
     return std::nullopt;
   }
-  if (const Bytes min_size = ComputeMinClientBufferSize(stream.ladder.back());
+  if (const Bytes min_size = ComputeMinClientBufferSize(stream, stream.ladder.back());
       buffer_size < min_size) {
     return Refusal{.reason = RefusalReason::kBufferTooSmall,
                    .detail = fmt::format("buffer_bytes is {}, and the lowest rendition needs {}",
