@@ -23,10 +23,16 @@ The scaling is exact for generated titles and for a stream in its lowest renditi
 
 ## What a seek can rely on
 
-At 50% played, the peaks of the floors sum to 125% of the link. So no design can start every viewer at its title's peak at once, and meet the target. Instead the means of
-the lowest renditions must fit the floor limit too, which leaves 1.85 times the mean for any set of seeks. Beyond that, a seek is answered `paused` with a stated wait.
+At 50% played, the peaks of the floors sum to 125% of the link. So no design can start every viewer at its title's peak at once, and meet the target. Some seeks must wait.
 
-A seek is not checked against the floor limit. The alternatives for one that fails such a check are another relay, which the ranking tries anyway, and a wait, which is worse than the risk of a drop.
+| A seek waits if the floors would exceed | All viewers seek into a scene of 2.5 times the mean, and then a drop of 40% or a relay's failure follows |
+|---|---|
+| The whole link: the first version | A model reviewer's scenario suspended 55 of 148 viewers. The failure stalled 5 for 22 s, whose seeks had given up their backups |
+| 60% of it | No violation. 1 suspension in 8 runs whose drop came within 1 s of the last seek |
+| **60%, and a seek's startup counts in full** | No suspension in 32 such runs, and no violation in 16 failures |
+| 54%, the floor limit | Admissions fill the link to that, so ordinary seeks wait too: the longest startup in `plan` rose from 0.8 to 1.5 s |
+
+If all viewers of a full link seek to random positions in the same instant, 2 of them wait for the others' startups.
 
 ## Drops
 

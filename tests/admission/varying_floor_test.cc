@@ -1,5 +1,7 @@
 #include <gmock/gmock.h>
 
+#include <ranges>
+
 #include "tests/admission/reference_ledger.h"
 
 namespace wavelength {
@@ -69,11 +71,20 @@ TEST_F(VaryingFloorTest, DropOfMaxCapacityDropSuspendsNobody) {
 }
 
 TEST_F(VaryingFloorTest, EveryViewerCanSeekAtOnce) {
-  for (const StreamId id : ListPlayingStreams()) {
-    network.ConfirmOutcome(network.planner.SeekStream(id, DrawPosition(), network.now));
-    EXPECT_EQ(network.history.back().stream_id, id);
-    EXPECT_EQ(network.log[id].state(), pb::STREAM_ADMITTED);
+  const std::vector<StreamId> ids = ListPlayingStreams();
+  for (const StreamId id : ids) {
+    const PlanOutcome outcome = network.planner.SeekStream(id, DrawPosition(), network.now);
+    EXPECT_EQ(GetRefusalReason(network.ConfirmOutcome(outcome)), std::nullopt);
   }
+  // The last few wait for the startups of the others.
+  const std::vector<StreamId> waiting_ids = network.FindStreamsInState(pb::STREAM_PAUSED);
+  EXPECT_LE(waiting_ids.size(), ids.size() / 10);
+  network.RunFor(5s);
+  for (const StreamId id : waiting_ids) {
+    const StreamProgress progress = network.planner.EstimateProgress(id, network.now);
+    network.ConfirmOutcome(network.planner.ContinueStream(progress, {}, network.now));
+  }
+  EXPECT_EQ(ListPlayingStreams(), ids);
 }
 
 TEST_F(VaryingFloorTest, NewViewersDoNotTakeTheFloorsOfPausedOnes) {
@@ -104,6 +115,25 @@ TEST_F(VaryingFloorTest, SeekWaitsIfTheLinkCannotCarryTheLowestRenditionsAtThatT
   const StreamProgress progress = network.planner.EstimateProgress(id, network.now);
   EXPECT_EQ(GetRefusalReason(network.planner.ContinueStream(progress, {}, network.now)),
             std::nullopt);
+}
+
+TEST_F(VaryingFloorTest, SeeksToDemandingScenesWaitSoThatADropSuspendsNobody) {
+  for (const StreamId id : ListPlayingStreams()) {
+    const KeyframeTable& keyframes =
+        network.planner.SummarizeStream(id).title->title->renditions().back().keyframes();
+    constexpr size_t kSceneLength = 5;
+    const size_t busiest_index = std::ranges::max(
+        std::views::iota(size_t{0}, keyframes.size() - kSceneLength), {}, [&](size_t index) {
+          return keyframes[index + kSceneLength].offset - keyframes[index].offset;
+        });
+    EXPECT_EQ(GetRefusalReason(network.ConfirmOutcome(
+                  network.planner.SeekStream(id, keyframes[busiest_index].time, network.now))),
+              std::nullopt);
+  }
+  EXPECT_THAT(network.FindStreamsInState(pb::STREAM_PAUSED), testing::Not(IsEmpty()));
+  network.SetLimit(GetEgress(), kEgress.ScaleBy(0.6));
+  network.RunFor(2s);
+  EXPECT_THAT(network.FindStreamsInState(pb::STREAM_SUSPENDED), IsEmpty());
 }
 
 TEST_F(VaryingFloorTest, EndedStreamsLeaveNoFloor) {

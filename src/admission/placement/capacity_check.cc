@@ -143,7 +143,7 @@ bool CapacityCheck::FitsFloorLimit(LedgerResource& resource, const SlotLoad& loa
                                    const SlotLoad& former, int64_t reserve) const {
   const ResourceBudget& budget = resource.budget;
   const LoadUnits added_floor = ComputeAddedFloor(resource, load, former);
-  // A seek or a resume only moves a floor in time, for which the limit has a margin.
+  // A change that only moves a floor in time may use the limit's margin; see FitsFloorAfterDrop.
   if (added_floor <= 0) return true;
   const ResourceLedger& sum = resource.GetLoad();
   const int64_t mean_sum = sum.reserved().floor() + budget.unreserved_floor + added_floor;
@@ -151,6 +151,18 @@ bool CapacityCheck::FitsFloorLimit(LedgerResource& resource, const SlotLoad& loa
   const int64_t capacity = budget.floor_limit - ComputeSeekHeadroom(resource, rules_) / 2 -
                            budget.unreserved_paused_floor - reserve;
   return sum.FitsFloor(load, former, static_cast<LoadUnits>(capacity));
+}
+
+bool CapacityCheck::FitsFloorAfterDrop(LedgerResource& link, const SlotLoad& load,
+                                       const SlotLoad& former) const {
+  const ResourceBudget& budget = link.budget;
+  const ResourceLedger& sum = link.GetLoad();
+  const auto capacity =
+      static_cast<LoadUnits>((1 - ledger_.config().max_capacity_drop) * budget.limit);
+  // No wait restores the margin that a drop or a failure has taken, or that this floor exceeds.
+  return sum.reserved().floor() + budget.unreserved_floor > budget.floor_limit ||
+         load.floor() + load.max_floor_excess > budget.floor_limit ||
+         sum.FitsFloor(load, former, capacity);
 }
 
 PlacementFailure CapacityCheck::CheckCapacities(const Claim& claim, const BlockLoad& load,
@@ -231,6 +243,9 @@ PlacementFailure CapacityCheck::CheckPrimary(const Claim& claim) {
       !FitsFloorLimit(
           resource, load, former,
           -ledger_.scale().ConvertLoad(SumStoppableFillRate(streams_, resource).count()))) {
+    return shortage;
+  }
+  if (rules_.can_wait && resource.is_link() && !FitsFloorAfterDrop(resource, load, former)) {
     return shortage;
   }
   if (rules_.priority == Priority::kForced) {

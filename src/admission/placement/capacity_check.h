@@ -66,6 +66,8 @@ class CapacityCheck {
   // Whether the floors, at their means and at each time, leave `reserve` of the floor limit free.
   bool FitsFloorLimit(LedgerResource& resource, const SlotLoad& load, const SlotLoad& former,
                       int64_t reserve) const;
+  // Whether the link could still lose max_capacity_drop with the floor at the draft's position.
+  bool FitsFloorAfterDrop(LedgerResource& link, const SlotLoad& load, const SlotLoad& former) const;
   PlacementFailure CheckCapacities(const Claim& claim, const BlockLoad& load, auto fits);
   // The result has at least the load of `kind`.
   const StreamLoad& GetLoad(LoadKind kind);

@@ -52,7 +52,8 @@ struct PlacementRules {
   bool is_lowest_rendition = false;  // The alternative is a longer startup delay.
   // Whatever `priority` permits, the floors that a drop could not shed stay within the floor limit.
   bool keeps_floor_limit = false;
-  bool requires_backup_relay = false;                   // Whatever `priority` permits.
+  bool can_wait = false;               // It is a seek, whose varying floor must fit after a drop.
+  bool requires_backup_relay = false;  // Whatever `priority` permits.
   const LedgerResource* avoided_backup_link = nullptr;  // No backup of the new path may use it.
   const Region* required_region = nullptr;  // The stream's own, or one of its fallbacks.
   // If set, the draft may take the lowest rendition in scenes from this stream clock on.

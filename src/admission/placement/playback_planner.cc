@@ -27,11 +27,21 @@ bool AwaitsFill(const CacheIndex& cache, const PlannedStream& stream,
          cache.ComputeFillDelay(stream, position.splices.front().keyframe_index) > 0s;
 }
 
+// For this long, a seek waits for its varying floor to fit after a drop, and then only to fit the
+// link. A client gives up after two minutes.
+constexpr Duration kMaxFloorWait = 90s;
+
 // The time from which the floors on `link` leave room for the peak of the stream's floor.
 Duration EstimateFloorDelay(Ledger& ledger, const PlannedStream& stream, ResourceId link) {
   LedgerResource& resource = ledger.GetResource(link);
-  return resource.GetLoad().FindFloorDelay(resource.budget.limit -
-                                           ledger.scale().ConvertLoad(stream.GetFloor().count()));
+  const LoadUnits floor = ledger.scale().ConvertLoad(stream.GetFloor().count());
+  return std::max(kMaxFloorWait, resource.GetLoad().FindFloorDelay(resource.budget.limit - floor));
+}
+
+bool CanSeekWait(const Reservation& former, pb::ChangeCause cause, LedgerTime now) {
+  const bool is_waiting = former.state == pb::STREAM_PAUSED && former.startup_delay > 0s &&
+                          now < former.planned_at + kMaxFloorWait;
+  return former.has_varying_floor() && (cause == pb::CAUSE_SEEK || is_waiting);
 }
 
 bool LeavesWindow(const CacheIndex& cache, const PlannedStream& stream,
@@ -301,7 +311,10 @@ PlanResult PlaybackPlanner::PlanContinuation(const PlannedStream& stream,
     facts |= kStart;
   }
   return OptionSearch(ledger_, streams_.cache(), placer_, stream, position)
-      .Run(cause, facts, {.required_relay = required_relay, .avoided_node = avoided_node});
+      .Run(cause, facts,
+           {.required_relay = required_relay,
+            .avoided_node = avoided_node,
+            .can_wait = CanSeekWait(former, cause, ledger_.now())});
 }
 
 PlanResult PlaybackPlanner::PlanSeek(const PlannedStream& stream, Duration time) {

@@ -51,10 +51,15 @@ bool NeedsVaryingFloor(const Ledger& ledger, const PlannedStream& stream) {
              ledger.ComputeFloorLimit(scale.ConvertLoad(mean_rate.count()));
 }
 
-VaryingFloor MakeVaryingFloor(const PlannedStream& stream, uint32_t rendition) {
-  const double fraction =
-      stream.ladder[stream.renditions.lowest].mean_rate() / stream.ladder[rendition].mean_rate();
-  return {static_cast<float>(std::min(fraction, 1.0)), stream.GetFloor()};
+VaryingFloor MakeVaryingFloor(const PlannedStream& stream, const PlaybackPosition& position,
+                              const HopSchedule& send) {
+  const double fraction = std::min(stream.ladder[stream.renditions.lowest].mean_rate() /
+                                       stream.ladder[position.rendition()].mean_rate(),
+                                   1.0);
+  // Seeks may use all that a drop leaves, so their startups count in full.
+  const bool is_seek = stream.reservation.has_path() && position.offset == 0_B;
+  const Rate startup_rate = is_seek ? ComputePeakRate(send.prefix).ScaleBy(fraction) : Rate();
+  return {static_cast<float>(fraction), std::max(stream.GetFloor(), startup_rate)};
 }
 
 std::optional<size_t> ChooseScheduleIndex(Ledger& ledger, const PlannedStream& stream,
@@ -184,6 +189,8 @@ std::optional<Reservation> DraftJoinedSend(Ledger& ledger, const PlannedStream& 
   const Duration start_clock = join->schedule.prefix.front().time;
   const AdmissionPolicy policy =
       options.deferral_duration == 0s ? ledger.config().policy : AdmissionPolicy::kProfile;
+  const VaryingFloor varying_floor =
+      has_varying_floor ? MakeVaryingFloor(stream, position, join->schedule) : VaryingFloor();
   return Reservation{
       .state = pb::STREAM_ADMITTED,
       .splices = position.splices,
@@ -191,8 +198,7 @@ std::optional<Reservation> DraftJoinedSend(Ledger& ledger, const PlannedStream& 
       .send = std::move(join->schedule),
       .policy = policy,
       .send_floor = min_rate,
-      .varying_floor =
-          has_varying_floor ? MakeVaryingFloor(stream, position.rendition()) : VaryingFloor(),
+      .varying_floor = varying_floor,
       .startup_delay = join->startup_delay,
       .initial_guard = join->initial_guard,
       .stopped_position = {
