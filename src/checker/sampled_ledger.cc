@@ -180,7 +180,15 @@ void SampledLedger::ApplySharedLinkRecord(const pb::SharedLinkRecord& record) {
     link.share_ppm = record.share_ppm();
     link.bursts.SetCapacity(batch_ledger_time_, Rate(ComputeShare(link, link.limit)));
     changes_.try_emplace(&link);
-    if (link.has_logged_capacity && ExceedsLimit(link)) DetectExcess(members);
+    if (!link.has_logged_capacity || !ExceedsLimit(link)) continue;
+    DetectExcess(members);
+    // The limit of an origin without CPU time is that of a link which has all its reservations.
+    for (auto& [node_index, node] : nodes_) {
+      if (record.delivery_limit_bps() != 0 && members.origins == std::set{node.name} &&
+          ComputeFuturePeak(link) == ComputeFuturePeak(node.egress)) {
+        changes_[&node.egress].detects_excess = true;
+      }
+    }
   }
 }
 

@@ -62,6 +62,9 @@ SimulationResult SummarizeWorld(SimulatedWorld& world, HistoryReport report) {
     add_to_hash(batch->SerializeAsString());
     for (const pb::LogRecord& record : batch->records()) {
       result.stream_change_count += record.has_stream() && !record.is_snapshot();
+      const pb::SharedLinkRecord& link = record.shared_link();
+      if (link.probed_limit_bps() != 0 || link.delivery_limit_bps() != 0)
+        result.limited_shared_links.insert(link.name());
     }
   }
   return result;

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <cstdio>
+#include <set>
 #include <string>
 #include <vector>
 
@@ -46,7 +47,8 @@ struct SimulationResult {
   uint64_t history_hash = 0;  // Of the log and of the viewers' events.
   int64_t admitted_count = 0;
   int64_t stream_change_count = 0;
-  HistoryReport report;  // Of the scenario, without the recovery.
+  std::set<std::string> limited_shared_links;  // Those that ever had a limit.
+  HistoryReport report;                        // Of the scenario, without the recovery.
 };
 
 // Runs the real cores through `plan` on a virtual clock. It then repairs every fault and requires

@@ -9,7 +9,7 @@ PLAY = {"title": "title-0", "buffer_bytes": 4 << 20}
 
 
 def request_play(cluster, **fields):
-    """Returns the first reply that does not only wait for a probe."""
+    """Returns the first reply that does not only wait for a proof."""
     def send_play():
         response = cluster.send_request("POST", "/v1/streams", PLAY | fields)
         return b"has not been measured yet" not in response.body and response

@@ -1,4 +1,4 @@
-"""Shows known exceptions of docs/promises.md in the simulation. Each test is expected to fail."""
+"""Hard drops in the simulation. Each expected failure is an exception of docs/promises.md."""
 
 import json
 
@@ -39,10 +39,6 @@ def test_a_deep_drop_suspends_only_what_the_floors_require(tmp_path):
     assert report["suspended_count"] <= report["required_suspension_count"]
 
 
-# The following are not strict, because any change of timing gives a seed another history.
-
-@pytest.mark.xfail(raises=AssertionError,
-                   reason="nothing is logged until the standby has taken over")
 def test_a_drop_during_a_takeover_is_detected_within_one_second(tmp_path):
     text = (SCENARIO_DIRECTORY / "drop_during_takeover.toml").read_text()
     path = tmp_path / "scenario.toml"
@@ -51,19 +47,17 @@ def test_a_drop_during_a_takeover_is_detected_within_one_second(tmp_path):
         assert simulate_scenario(path, "rural")["max_drop_detection_s"] <= 1
 
 
-@pytest.mark.xfail(raises=AssertionError,
-                   reason="one probe blames the two uplinks, and the backbone's count restarts")
 def test_a_drop_of_a_small_backbone_is_detected_within_one_second(tmp_path):
     report = simulate_seed_on_rural(tmp_path, "small_backbone_drop.toml", 687)
     assert report["max_drop_detection_s"] <= 1
 
 
-@pytest.mark.xfail(raises=AssertionError, reason="the viewer's buffer is empty before it has moved")
 @pytest.mark.parametrize("seed", [14, 61])
 def test_an_egress_that_loses_85_percent_stalls_no_viewer(tmp_path, seed):
     assert simulate_seed_on_rural(tmp_path, "deep_egress_drop.toml", seed)["stall_count"] == 0
 
 
+# Not strict, because any change of timing gives a seed another history.
 @pytest.mark.parametrize("network, seed", [("regional", 1), pytest.param(
     "rural", 7, marks=pytest.mark.xfail(
         raises=AssertionError, reason="the bytes in the sockets take seconds to drain"))])
@@ -71,18 +65,17 @@ def test_a_drop_of_99_percent_stalls_no_stream_that_it_does_not_suspend(tmp_path
     assert simulate_drop_of_only_origin(tmp_path, "3 Mb/s", network, seed)["stall_count"] == 0
 
 
-@pytest.mark.xfail(raises=AssertionError, reason="a slow play precedes a leader's failure")
 @pytest.mark.parametrize("seed", [4004375, 4031218, 20002707, 20006681, 31006570])
 def test_decisions_resume_in_time_after_a_slow_play(seed):
     assert run_wavelength("simulate", "--seed", seed, check=False).returncode == 0
 
 
-@pytest.mark.xfail(raises=AssertionError, reason="the origin's own probes cannot lower its limit")
 def test_an_origin_without_cpu_time_is_detected_within_one_second():
     assert run_wavelength("simulate", "--seed", 30007497, check=False).returncode == 0
 
 
 @pytest.mark.parametrize("seed", [
-    4005231, 4010950, 8009274, 4023444, 4016004, 4034440, 20000258, 20020984])
+    4005231, 4010950, 8009274, 4023444, 4016004, 4034440, 20000258, 20020984, 731408923, 731423679,
+    731413651, 731428469, 731409735, 731401982, 731413022, 731430825, 731449080])
 def test_a_failing_seed_of_the_last_sweep_keeps_every_promise(seed):
     assert run_wavelength("simulate", "--seed", seed, check=False).returncode == 0

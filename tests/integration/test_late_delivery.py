@@ -1,4 +1,4 @@
-"""Bottlenecks that no probe can attribute to a link, on the regional network."""
+"""Bottlenecks that no timestamp can attribute to a link, on the regional network."""
 
 import json
 import os

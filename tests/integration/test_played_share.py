@@ -1,12 +1,9 @@
 """The drop matrix's target for the played share of a full shared link, on a virtual clock."""
 
-import pytest
-
 from harness import REPOSITORY
 from test_simulated_scenarios import simulate_scenario
 
 
-@pytest.mark.xfail(reason="short probes of a full link prove about 93% of its limit")
 def test_a_burst_of_plays_fills_a_declared_link(monkeypatch, tmp_path):
     monkeypatch.syspath_prepend(REPOSITORY / "benchmarks")
     from matrix.drop_cases import BACKBONE, list_cases

@@ -102,6 +102,66 @@ TEST(SimulationTest, FindsTheDropOfEachKindOfLink) {
   }
 }
 
+// The shared links are faster than their nodes, so any limit on one of them is false.
+TEST(SimulationTest, AFaultOfNodesLimitsNoSharedLink) {
+  constexpr std::string_view kScenario = R"(
+      duration_s = 11
+      byte_scale = 0.25
+      network = {backbone_rtt_ms = 10, access_rtt_ms = 20}
+      catalog = {title_count = 12, duration_s = [300, 600], mean_rate = "2 Mb/s"}
+      admission = {max_cache_fraction = 0}
+      load = {initial_viewer_count = 100, ramp_s = 3}
+      [topology]
+      origin_count = 2
+      relay_count = 4
+      region_count = 2
+      site_count = 2
+      origin_link = "300 Mb/s"
+      relay_ingress = "150 Mb/s")";
+  const auto make_drops = [](std::initializer_list<const char*> links, Rate capacity) {
+    std::vector<Fault> faults;
+    for (const char* link : links) {
+      faults.push_back(
+          {.time = 7s, .action = FaultAction::kSetCapacity, .target = link, .capacity = capacity});
+    }
+    return faults;
+  };
+  for (const std::vector<Fault>& faults :
+       {make_drops({"relay-0/ingress", "relay-1/ingress", "relay-2/ingress", "relay-3/ingress"},
+                   60_Mbps),
+        make_drops({"origin-0/egress", "origin-1/egress"}, 120_Mbps),
+        std::vector<Fault>{{7s, FaultAction::kPowerLoss, "relay-0"}},
+        std::vector<Fault>{{7s, FaultAction::kPause, "relay-0"},
+                           {8s, FaultAction::kResume, "relay-0"}}}) {
+    SimulationPlan plan{ParseScenario(kScenario, {}).value()};
+    plan.scenario.faults = faults;
+    EXPECT_THAT(RunSimulation(plan).value().limited_shared_links, testing::IsEmpty())
+        << faults.front().target;
+  }
+}
+
+TEST(SimulationTest, TheLimitOfASharedLinkRisesAfterItsRecovery) {
+  constexpr std::string_view kScenario = R"(
+      duration_s = 17
+      byte_scale = 0.25
+      catalog = {title_count = 12, duration_s = [300, 600], mean_rate = "2 Mb/s"}
+      topology = {origin_count = 2, relay_count = 2}
+      link = [{name = "backbone-0", rate = "200 Mb/s", declared = true}]
+      admission = {max_cache_fraction = 0}
+      load = {initial_viewer_count = 60, ramp_s = 3}
+      fault = [{at_s = 7, action = "set_capacity", target = "backbone-0", capacity = "90 Mb/s"},
+               {at_s = 9, action = "set_capacity", target = "backbone-0", capacity = "200 Mb/s"}])";
+  const HistoryReport report = RunSimulation({ParseScenario(kScenario, {}).value()}).value().report;
+  const auto get_limit = [&](Duration time) {
+    const std::vector<LinkRateSample>& samples = report.link_rates.at("backbone-0");
+    return std::prev(std::ranges::upper_bound(samples, time, {}, &LinkRateSample::time))
+        ->reported_limit;
+  };
+  EXPECT_NEAR(get_limit(8s) / get_limit(6s), 0.45, 0.03);
+  EXPECT_EQ(get_limit(12s), get_limit(8s)) << "the hold-down";
+  EXPECT_EQ(get_limit(16s), get_limit(6s));
+}
+
 TEST(SimulationTest, FiveShardsAdmitAGrowingDemandOnHostsThatLoseCpuTime) {
   constexpr std::string_view kScenario = R"(
       duration_s = 6
@@ -117,7 +177,7 @@ TEST(SimulationTest, FiveShardsAdmitAGrowingDemandOnHostsThatLoseCpuTime) {
   EXPECT_THAT(result.violations, testing::IsEmpty());
   EXPECT_GT(result.admitted_count, 750);
   EXPECT_EQ(result.report.queued_count, 0);
-  EXPECT_EQ(result.report.downgrade_count, 0);
+  EXPECT_THAT(result.limited_shared_links, testing::IsEmpty());
 }
 
 TEST(SimulationTest, ReportsStallsWhenEveryRelayDies) {

@@ -58,7 +58,7 @@ class Leader {
   SharedLinkWriter link_writer_{context_, log_};
   ShareExchange shares_{context_, sessions_, link_writer_};
   SharedLinkMonitor shared_links_{context_, sessions_, link_writer_, shares_};
-  LateDeliveryMonitor late_delivery_{context_, sessions_, link_writer_};
+  LateDeliveryMonitor late_delivery_{context_, sessions_, link_writer_, shares_};
   ViewerMonitor viewers_{context_, log_};
   ChangePipeline changes_{context_, log_, sessions_, viewers_};
   ProgressQueries queries_{context_, sessions_};

@@ -315,7 +315,8 @@ void ShareExchange::UpdateOtherShardsLoad(ResourceId link, const Exchange& excha
 Rate ShareExchange::SumNotices(ResourceId link, int64_t (pb::ShareNotice::*get_bps)() const) const {
   const auto exchange = exchanges_.find(link);
   Rate sum;
-  if (exchange == exchanges_.end() || exchange->second.link_name != GetSharedLink(link).name()) {
+  if (exchange == exchanges_.end() ||
+      (link.is_shared_link() && exchange->second.link_name != GetSharedLink(link).name())) {
     return sum;
   }
   for (const auto& [shard, notice] : exchange->second.notices) sum += Rate((notice.*get_bps)());

@@ -22,7 +22,8 @@ class ShareExchange {
   void HandleMessage(NodeIndex node, const pb::NodeMessage& message);
   void RunTimers();
 
-  // The demand that the other shards have last announced for a shared link.
+  // The demand that the other shards have last announced for a shared link, and the peak of
+  // their reservations on that or on an origin's link.
   Rate SumOtherDemands(ResourceId link) const;
   Rate SumOtherPeakLoads(ResourceId link) const;
 

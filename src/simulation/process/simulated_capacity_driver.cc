@@ -54,7 +54,9 @@ LinkReading SimulatedCapacityDriver::ReadLink(LinkDirection direction) {
   return reading;
 }
 
+// Real padding beyond the shaper's queue waits in its own socket, and so delays no media.
 void SimulatedCapacityDriver::TransferPadding(LinkDirection direction, Bytes size) {
+  if (GetLink(direction).GetBacklogDelay(world_.clock.now()) > kShaperQueueDelay) return;
   GetLink(direction).TransmitBytes(size, world_.clock.now(), TrafficKind::kPadding);
 }
 

@@ -122,6 +122,26 @@ TEST_F(SharedLinkTest, ARelayThatCannotProveItsDemandExplainsItsLatePaths) {
   EXPECT_EQ(GetLoggedLimit(kAllPathsOfOrigin), 0);
 }
 
+TEST_F(SharedLinkTest, AnOriginThatCannotProveItsReservationsIsLimitedUntilItCan) {
+  shard_.RunFor(4s);
+  for (StreamId id = 1; id <= 6; ++id) ASSERT_FALSE(shard_.ExecuteCall(MakePlayCall(id)).problem);
+  Rate measured = 1_Mbps;
+  Rate used = 5_Mbps;
+  shard_.GetNode("origin-0").amend_acknowledgement = [&](auto&, pb::NodeMessage& message) {
+    message.mutable_capacity()->mutable_egress()->set_measured_bps(measured.count());
+    message.mutable_capacity()->mutable_egress()->set_used_bps(used.count());
+  };
+  shard_.RunFor(500ms);
+  EXPECT_EQ(GetLoggedLimit(kAllPathsOfOrigin), 0) << "the origin has only been stopped";
+  used = 1_Mbps;
+  shard_.RunFor(500ms);
+  EXPECT_NEAR(GetLoggedLimit(kAllPathsOfOrigin), kUsableGoodputFraction, 0.01);
+  EXPECT_EQ(GetLoggedLimit("origin-0"), 10'000);
+  measured = 1_Gbps;
+  shard_.RunFor(4s);
+  EXPECT_EQ(GetLoggedLimit(kAllPathsOfOrigin), 0);
+}
+
 TEST_F(SharedLinkTest, AQueueOnARelaysEgressExplainsItsLatePaths) {
   shard_.GetNode("relay-0").amend_acknowledgement = [](auto&, pb::NodeMessage& message) {
     message.mutable_capacity()->mutable_egress()->set_queue_delay_us(300'000);

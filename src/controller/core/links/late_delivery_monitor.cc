@@ -19,6 +19,11 @@ constexpr Duration kDropBacklogTime = 3s;
 constexpr double kMinFullFraction = 0.85;
 // A proof falls short of a healthy link's demand by at most the unevenness of its window.
 constexpr double kMinProvenFraction = 0.9;
+// An origin that has been stopped proves its rate again within one window and a report. A proof's
+// lifetime and this time leave the rest of P3's second to the log.
+constexpr Duration kMinShortfallDuration = 5 * kSlotTime;
+// The mean media of the last second exceeds an origin's rate by less after a loss of 40%.
+constexpr double kMinProofOfUsedFraction = 0.75;
 // Times byte_scale. A step that admits no further stream tests nothing.
 constexpr Rate kMinLimitStep = 2_Mbps;
 // Each link adds a resource to the ledger of its streams.
@@ -31,10 +36,11 @@ const pb::LinkCapacity& SelectLink(const pb::NodeCapacity& capacity, ResourceKin
 }  // namespace
 
 LateDeliveryMonitor::LateDeliveryMonitor(LeaderContext& context, NodeSessions& sessions,
-                                         SharedLinkWriter& writer)
+                                         SharedLinkWriter& writer, const ShareExchange& shares)
     : context_(context),
       sessions_(sessions),
       writer_(writer),
+      shares_(shares),
       table_(context.state.shared_links()) {
   for (SharedLinkIndex index = 0; index < table_.size(); ++index) {
     const pb::SharedLinkRecord& record = table_[index].record;
@@ -59,8 +65,10 @@ void LateDeliveryMonitor::RunTimers() {
   std::erase_if(late_paths_, [&](const auto& entry) { return entry.second.expiry < context_.now; });
   // A change of the layout can remove a link, and another can take its index.
   std::erase_if(limits_, [&](auto& entry) { return table_[entry.first].record.relays().empty(); });
+  std::erase_if(unproven_links_, [&](auto& entry) { return !limits_.contains(entry.second); });
   if (!late_paths_.empty()) ExplainLatePaths();
   for (const auto& [node, paths] : GroupUnexplainedPaths()) LimitPaths(node, paths);
+  LimitUnprovenOrigins();
   RaiseLimits();
 }
 
@@ -161,22 +169,80 @@ void LateDeliveryMonitor::LimitPaths(NodeIndex node, const std::vector<NodePair>
   if (duration < kMinLateDuration) return;
   context_.planner.CloseLink({node, is_relay ? ResourceKind::kIngress : ResourceKind::kEgress},
                              context_.ledger_time(), ClosureReason::kLateDelivery);
-  std::vector<NodeIndex> all_peers;
-  for (NodeIndex peer = 0; peer < context_.nodes.size(); ++peer) {
-    if (context_.nodes[peer].is_relay() != is_relay &&
-        context_.nodes[peer].reachability != NodeAvailability::kDown) {
-      all_peers.push_back(peer);
-    }
-  }
+  const std::vector<NodeIndex> all_peers = ListPeers(node);
   // The node's other paths would get the load that these shed, and share their bottleneck.
   const bool is_whole_node = peers.size() > 1 && 2 * peers.size() > all_peers.size();
-  if ((!is_whole_node && duration < kMinConnectionLateDuration) || limits_.size() >= kMaxLinkCount)
-    return;
+  if (!is_whole_node && duration < kMinConnectionLateDuration) return;
   if (is_whole_node && peers.size() < all_peers.size()) {
     rate = rate * std::ssize(all_peers) / std::ssize(peers);
     peers = all_peers;
   }
+  AddLink(node, peers, rate.ScaleBy(kUsableGoodputFraction));
+  unproven_links_.erase(node);
+}
 
+double LateDeliveryMonitor::ComputeProvenFraction(NodeIndex origin) const {
+  const ResourceId link{origin, ResourceKind::kEgress};
+  const Rate load =
+      context_.planner.GetPeakLoad(link, context_.ledger_time()) + shares_.SumOtherPeakLoads(link);
+  return Rate(context_.nodes[origin].record.capacity().egress().measured_bps()) /
+         std::max(load, 1_kbps);
+}
+
+bool LateDeliveryMonitor::HasProofShortfall(NodeIndex origin) const {
+  const pb::LinkCapacity egress = sessions_.GetReportedCapacity(origin).egress();
+  const Rate measured(egress.measured_bps());
+  // A proof far below the mean media is that of an origin which has just been stopped or started.
+  return measured > Rate(egress.used_bps()).ScaleBy(kMinProofOfUsedFraction) &&
+         measured < Rate(egress.limit_bps()).ScaleBy(kMinFullFraction) &&
+         Duration(egress.queue_delay_us()) < kMinQueueDelay &&
+         sessions_.HasCurrentCapacity(origin) && ComputeProvenFraction(origin) < 1;
+}
+
+void LateDeliveryMonitor::LimitUnprovenOrigins() {
+  std::vector<NodeIndex> origins;
+  for (NodeIndex node = 0; node < context_.nodes.size(); ++node) {
+    if (!context_.nodes[node].is_relay() && sessions_.IsUp(node)) origins.push_back(node);
+  }
+  // The only origin pads the paths to its relays, so its proof can fail because of them.
+  std::erase_if(origins, [&, count = origins.size()](NodeIndex origin) {
+    return count < 2 || !HasProofShortfall(origin);
+  });
+  std::erase_if(shortfall_times_,
+                [&](auto& entry) { return !std::ranges::binary_search(origins, entry.first); });
+  for (const NodeIndex origin : origins) {
+    const Instant start_time = shortfall_times_.try_emplace(origin, context_.now).first->second;
+    if (context_.now - start_time < kMinShortfallDuration || unproven_links_.contains(origin))
+      continue;
+    const Rate load =
+        context_.planner.GetPeakLoad({origin, ResourceKind::kEgress}, context_.ledger_time());
+    const Rate limit = load.ScaleBy(ComputeProvenFraction(origin) * kUsableGoodputFraction);
+    if (const auto index = AddLink(origin, ListPeers(origin), limit))
+      unproven_links_[origin] = *index;
+  }
+  for (const auto& [origin, index] : unproven_links_) {
+    if (table_[index].drop_time < context_.ledger_time() - kDropBacklogTime &&
+        ComputeProvenFraction(origin) * kMinProvenFraction > 1) {
+      limits_.erase(PutLimit(table_[index].record, Rate()));
+    }
+  }
+}
+
+std::vector<NodeIndex> LateDeliveryMonitor::ListPeers(NodeIndex node) const {
+  std::vector<NodeIndex> peers;
+  for (NodeIndex peer = 0; peer < context_.nodes.size(); ++peer) {
+    if (context_.nodes[peer].is_relay() != context_.nodes[node].is_relay() &&
+        context_.nodes[peer].reachability != NodeAvailability::kDown) {
+      peers.push_back(peer);
+    }
+  }
+  return peers;
+}
+
+std::optional<SharedLinkIndex> LateDeliveryMonitor::AddLink(NodeIndex node,
+                                                            std::vector<NodeIndex> peers,
+                                                            Rate limit) {
+  if (peers.empty() || limit == Rate() || limits_.size() >= kMaxLinkCount) return std::nullopt;
   pb::SharedLinkRecord record;
   record.set_kind(pb::SharedLinkRecord::INFERRED);
   record.set_share_ppm(kWholeSharePpm);
@@ -186,8 +252,9 @@ void LateDeliveryMonitor::LimitPaths(NodeIndex node, const std::vector<NodePair>
     *(entry.is_relay() ? record.add_relays() : record.add_origins()) = entry.name();
   }
   record.set_name(FormatInferredLinkName(record));
-  rate = rate.ScaleBy(kUsableGoodputFraction);
-  limits_[PutLimit(record, rate)].LowerTo(rate, context_.now);
+  const SharedLinkIndex index = PutLimit(record, limit);
+  limits_[index].LowerTo(limit, context_.now);
+  return index;
 }
 
 void LateDeliveryMonitor::RaiseLimits() {
