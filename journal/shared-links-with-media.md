@@ -1,0 +1,77 @@
+# Shared links, shards and late paths, measured with the media
+
+[The earlier entry](measuring-with-media.md) built the measurement behind a switch. This one made it the default. The probes' last commit is `b8d08eab`, and `a86cadc2` is the last
+that has them as the default. All real runs had five cores of a machine that was compiling, a build at `-O1`, and about 20% steal.
+
+## Which link has the queue
+
+**Problem.** `undeclared_overlapping` drops a region's downlink behind a full backbone. On real processes it missed P3's second in two of four runs, and healthy uplinks got limits in all
+three whose traces were read. The first guess was that the rule for full links discarded too many timestamps. The traces showed another cause: about half of the paths have no timestamp in a given slot, because
+a growing queue spaces them out and a full one drops them. A link's delay was the least of the paths that had one. So the backbone often showed the downlink's queue, which was then subtracted from the downlink, and an
+uplink showed the queue of its only sampled region.
+
+**Change.** Each path keeps its last delay for four slots. From the widest link to the narrowest, a link gets the least remaining delay of its paths, which is then subtracted. That replaced three rules: the lasting
+delay of a wider link, the delay of a full one, and the silence within a link that measures a drop.
+
+| `regional`, seeds 1 to 4 | Detection, s | Error of the limit | Limits on healthy uplinks |
+|---|---|---|---|
+| Before | 0.44, **1.48**, **1.12**, 0.62 | 3.2, 0.5, 1.8, 0.8% | 2, 1 and 3 in seeds 2 to 4 |
+| After | 0.41, 0.52, 0.66, 0.84 | 2.1, 1.0, **5.7**, **15.8%** | None |
+
+The two large errors are too low. Behind a second queue, acknowledgements arrive in bunches of 12 to 71 Mb/s a slot on a link of 36, and the fit ends after 280 ms. On `rural`, one run each:
+`overlapping` 0.57 s and 3.7%, `downlink` 0.35 s, `two_shards` 0.35 s, and `one_path` 0.45 s. That last run had 15 stalls on a relay of the other region, with 2,100 viewers on too few cores and a median decision of 2 s.
+
+The same scatter let a test of a correct limit pass, which lifted the limit until the next detection, and cost streams a third change. The first test of a shared link now counts its queue. Counting it in every test
+would have kept a limit that is 16% too low forever, because the second test offers 1.7 times the limit and always queues.
+
+## Late paths
+
+The old monitor lowered the limit of whichever known link fitted the late paths, and healthy links got limits up to 97% too low. Late paths now become an inferred link of their own, so no measured limit changes.
+A relay that cannot prove its own ingress, or whose egress has a queue, explains its late paths.
+
+That took 1.1 to 1.5 s for an origin without CPU time (seeds 433 and 30007497), because its paths need a backlog of 410 ms first. So an origin whose `measured` stays below its reservations is limited at once.
+
+| Option | Why not |
+|---|---|
+| Lower the origin's own `limit` | It blames a healthy link, and nothing would tell the operator otherwise |
+| Treat a backlog of its sockets as a queue | Only the simulation's model of such an origin has that sign |
+| Act on any `measured` below the reservations | After a pause it is near 0, and a full link's dips by 1%. Both are excluded |
+
+With 3,900 streams on eight origins and up to 70% steal, that rule never applied: the simulated reports were the same with and without it.
+
+## Shards
+
+Each shard had its own cycle, so their batches did not add up and padding made up for that. Leaders now take the origins' cycle from their reports. Each shard also chose its own `measured`, up to 20% below the common
+proof, and withheld whatever another had chosen above that, which with five shards can be its whole share. Now only the sum must fit the proof. Neither gain was measured by itself: the first row already had no
+queued play before both.
+
+| Run | Shards | Admitted | Queued or refused | Startup p50/p99, ms |
+|---|---|---|---|---|
+| Simulated, 400 plays a second for 100 s, before both changes | 1; 5 | 39,684; 39,688 | 0; 0 | 97/137; 96/137 |
+| Simulated full size, 2,000 plays a second for 20 s, no cache, `--max-steal 0.7` | 1; 5 | 39,525; 39,486 | 0; 0 | 116/340; 121/386 |
+| Simulated, eight origins that fill, `--max-steal 0.7` | 1; 5 | 3,898; 3,884 | 0; 12 | 122/378; 122/426 |
+| Real, 14 nodes, 50 plays a second for 30 s | 1; 5 | 1,484; 1,484 | 0; 0 | 119/184; 128/408 |
+
+In the second row no shared link had a limit or even a suspicion, and with one shard the backbone's `measured` was 1.0 to 2.0 times its demand plus headroom. In the last, ten controllers shared the five cores, and nearly all slow
+starts were in the last 8 s. Cells were not needed.
+
+## Padding for dead relays
+
+When 10 of 20 relays lost power, the survivor among an origin's peers got the padding of the whole path. A relay with a backlog of 40 ms now gets none. In simulation, that took 62 violations and 116 suspensions to 0.
+
+## The simulated link
+
+Queued bytes kept their rate when a link's changed. A dropped link thus proved its old rate, which is the suspected cause of seed 367's overbooking, and a repaired one stayed slow for over a minute (seed 2425). They now follow the rate. The links of a route
+still work in parallel, so a deep drop of one can give another a limit that is far too low (seed 2469).
+
+`measured` of a shared link no longer dipped below the reservations for 2 s in any seed, so the proofs were left as they are.
+
+## Cost
+
+RESULTS
+
+## Next
+
+1. The limit behind a second queue: date each path's bytes back by its delay before the fit.
+2. A bottleneck towards one relay takes 3 to 11 s, and can be overbooked. The relay's timestamps from origins show its queue, but reach no leader.
+3. Links in series for the simulation.
