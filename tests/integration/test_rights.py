@@ -86,8 +86,9 @@ def send_from(site, address, url, method="GET", body=None, headers=None, token=N
         return Response(response.status, response.headers, response.read(1 << 16))
 
 
-def request_play(site, address, title, node="controller-0", region="north", **options):
+def request_play(site, address, title, node="controller-0", region="north", fields=None, **options):
     body = {"title": title, "buffer_bytes": 4 << 20} | ({"region": region} if region else {})
+    body |= fields or {}
 
     def send_play():
         response = send_from(site, address, site.get_url(node) + "/v1/streams", "POST", body,
@@ -198,6 +199,39 @@ def test_urls_of_a_stream_give_no_media_outside_the_territory(site):
     for offset in (0, 1000):
         response = send_from(site, OUTSIDE, url, headers=headers | {"Range": f"bytes={offset}-"})
         assert get_reason(response) == (403, "outside_territory")
+
+
+def test_each_segment_request_gets_the_answer_for_its_own_address(site):
+    ingest_title(site, "segmented", "--territories", "home,this_host-1")
+    stream = request_play(site, INSIDE, "segmented", fields={"format": "hls"}).json()
+    playlist_url = send_from(site, INSIDE, stream["manifest_url"]).body.decode().split()[-1]
+    segment_url = playlist_url.replace("media.m3u8", "{}.ts").format
+
+    def fetch_segment(address, index):
+        response = send_from(site, address, segment_url(index))
+        while response.status == 302:
+            response = send_from(site, address, response.headers["Location"])
+        return response
+    assert fetch_segment(INSIDE, 0).status == 200
+    for url in (segment_url(1), segment_url(9), playlist_url, stream["manifest_url"]):
+        assert get_reason(send_from(site, OUTSIDE, url)) == (403, "outside_territory"), url
+    wait_until(lambda: [event["reason"] for event in site.list_events(
+        "--stream", stream["id"][:16], "--type", "refusal")] == ["outside_territory"] * 4)
+    location = send_from(site, INSIDE, segment_url(1)).headers["Location"]
+    assert get_reason(send_from(site, OUTSIDE, location)) == (403, "outside_territory")
+    assert fetch_segment("127.0.0.1", 2).status == 200  # The title's other territory.
+    site.run_command("ingest", "--title", "segmented", "--available-until", PAST)
+    wait_until(lambda: fetch_segment(INSIDE, 2).status == 410)
+
+
+def test_refused_replacement_leaves_the_former_stream(site):
+    ingest_title(site, "episode-1")
+    ingest_title(site, "episode-2", "--available-from", FUTURE, "--territories", "home")
+    stream_id = request_play(site, INSIDE, "episode-1").json()["id"]
+    for address, reason in ((INSIDE, "title_not_yet_available"), (OUTSIDE, "outside_territory")):
+        response = request_play(site, address, "episode-2", fields={"replaces_stream": stream_id})
+        assert get_reason(response) == (403, reason)
+    assert send_from(site, INSIDE, f"{site.url}/v1/streams/{stream_id}").status == 200
 
 
 def test_token_permits_only_its_titles(site):

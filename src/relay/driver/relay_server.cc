@@ -106,7 +106,7 @@ Status RelayServer::StartNode(const std::filesystem::path& data_directory) {
   heartbeat_verifier_.SetSigner(GetSigner(), ReadClock());
   gateway_ = std::make_unique<CallGateway>(node_->link().hello(), node_->credentials(),
                                            node_->controllers());
-  segment_redirector_ = std::make_unique<SegmentRedirector>(*gateway_);
+  segment_redirector_ = std::make_unique<SegmentRedirector>(*gateway_, territories_);
   HttpRouter router;
   for (const char* method : {"GET", "POST"}) {
     router.AddRoute(method, std::string(kRelayMediaPath) + "{token}",

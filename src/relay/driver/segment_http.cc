@@ -1,5 +1,7 @@
 #include "relay/driver/segment_http.h"
 
+#include <fmt/ranges.h>
+
 #include "base/quoted_text.h"
 #include "protocol/api_codec.h"
 
@@ -19,7 +21,6 @@ HttpResponse MakeRedirect(std::string location) {
 }  // namespace
 
 Task<HttpResponse> SegmentRedirector::HandleRequest(ServerRequest& request) {
-  const std::string& stream = request.path_parameters[0];
   const std::optional<uint32_t> index = ParseSegmentName(request.path_parameters[1]);
   if (!index) {
     co_return EncodeProblem(
@@ -27,17 +28,20 @@ Task<HttpResponse> SegmentRedirector::HandleRequest(ServerRequest& request) {
          fmt::format("{} is not a segment", QuoteText(request.path_parameters[1]))});
   }
   if (request.method != "GET") co_return MakeGetOnlyResponse("a segment");
+  const std::string route_key = fmt::format(
+      "{}/{}", fmt::join(territories_->GetValue()->ListTerritories(request.peer_ip), ","),
+      request.path_parameters[0]);
   std::optional<std::string> media_url;
   {
     const std::lock_guard lock(mutex_);
-    media_url = router_.RouteRequest(stream, *index, ReadClock());
+    media_url = router_.RouteRequest(route_key, *index, ReadClock());
   }
   if (!media_url) {
     HttpResponse reply = co_await AskLeader(request);
     if (reply.status != 302) co_return reply;
     media_url = reply.headers.Get("Location");
     const std::lock_guard lock(mutex_);
-    router_.SetRoute(stream, *index, *media_url, ReadClock());
+    router_.SetRoute(route_key, *index, *media_url, ReadClock());
   }
   co_return MakeRedirect(fmt::format("{}&{}={}", *media_url, kSegmentParameter, *index));
 }

@@ -7,6 +7,7 @@
 #include "relay/core/segment_router.h"
 #include "relay/driver/call_gateway.h"
 #include "relay/driver/socket_loan.h"
+#include "territory/territory_map.h"
 
 // The HTTP side of segment requests: on the relay that a playlist names, and on the one that serves
 // the stream.
@@ -16,7 +17,8 @@ namespace wavelength {
 class SegmentRedirector {
  public:
   // `gateway` must outlive this object.
-  explicit SegmentRedirector(CallGateway& gateway) : gateway_(gateway) {}
+  SegmentRedirector(CallGateway& gateway, ReloadableTerritoryMap territories)
+      : gateway_(gateway), territories_(std::move(territories)) {}
 
   Task<HttpResponse> HandleRequest(ServerRequest& request);
 
@@ -26,8 +28,11 @@ class SegmentRedirector {
   Task<HttpResponse> AskLeader(ServerRequest& request);
 
   CallGateway& gateway_;
+  const ReloadableTerritoryMap territories_;
   std::mutex mutex_;
-  SegmentRouter<std::string, std::string> router_;  // From a public stream ID to a media URL.
+  // From a public stream ID and the territories of the request's address to a media URL. That URL
+  // is valid in one territory, so the leader must decide about a request from other territories.
+  SegmentRouter<std::string, std::string> router_;
 };
 
 // Waits until a worker has ended `loan`, which has the socket of `request`, and returns the socket
