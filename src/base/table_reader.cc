@@ -157,10 +157,6 @@ Result<Header> TakeHeader(std::string_view& text, std::span<const TableColumn> c
     return MakeInvalidArgument("line {}: the header has no column {}", best.line_number,
                                fmt::join(best.missing_columns, ", "));
   }
-  if (!best.duplicate_column.empty()) {
-    return MakeInvalidArgument("line {}: the header has the column \"{}\" twice", best.line_number,
-                               best.duplicate_column);
-  }
   return best;
 }
 
@@ -274,6 +270,10 @@ Status ReadTable(std::string_view text, std::span<const TableColumn> columns,
   }
   text = RemoveByteOrderMark(text);
   WL_ASSIGN_OR_RETURN(const Header header, TakeHeader(text, columns));
+  if (!header.duplicate_column.empty()) {
+    return MakeInvalidArgument("line {}: the header has the column \"{}\" twice",
+                               header.line_number, header.duplicate_column);
+  }
   const TableLayout& layout = header.layout;
   for (size_t index = 0; options.handle_unknown_column && index < header.fields.size(); ++index) {
     if (header.fields[index].empty() || std::ranges::count(layout.field_indexes, index) > 0)

@@ -90,12 +90,16 @@ std::span<const TableColumn> GetManifestColumns() {
   return kColumns;
 }
 
+// The search for a header parses every line with every delimiter, so this excludes traces first.
+bool MayHaveFileColumn(const std::string& prefix) {
+  const std::string text = boost::to_lower_copy(prefix);
+  return boost::contains(text, "file") || boost::contains(text, "path");
+}
+
 bool IsManifest(const fs::path& path) {
   if (!IsTextFile(path)) return false;
-  const std::string prefix = boost::to_lower_copy(ReadPrefix(path));
-  // The search for a header parses every line with every delimiter, so traces are excluded first.
-  return (boost::contains(prefix, "file") || boost::contains(prefix, "path")) &&
-         HasTableHeader(prefix, GetManifestColumns());
+  const std::string prefix = ReadPrefix(path);
+  return MayHaveFileColumn(prefix) && HasTableHeader(prefix, GetManifestColumns());
 }
 
 bool MayBeUnreleased(const TableRow& row) {
@@ -103,35 +107,34 @@ bool MayBeUnreleased(const TableRow& row) {
   return !IsPastReleaseDate(row.GetText("release_date"), today);
 }
 
-// A directory's manifest is not read, so the directory's titles would lack the rights in it.
-Status CheckManifestHasNoRights(const fs::path& path) {
-  WL_ASSIGN_OR_RETURN(const std::string text, ReadFile(path));
-  const auto make_error = [&](std::string_view column) {
-    return MakeInvalidArgument(
-        "{} has the column {}, so no title of its directory is published; name that manifest "
-        "instead of the directory",
-        path.string(), QuoteText(column));
-  };
-  const auto check_row = [&](const TableRow& row) -> Status {
-    for (const TableColumn& column : GetRightsColumns()) {
-      if (row.HasColumn(column.name)) return make_error(column.name);
-    }
-    return MayBeUnreleased(row) ? Status(make_error("release_date")) : Status();
-  };
-  Status status;
-  const auto record_error = [&](const Status& result) {
-    if (!result) status = result;
-    return result;
+// The column with which `path` restricts rights, if it is a manifest. That includes a manifest that
+// ingest refuses: one in UTF-16, with a repeated column, or with only malformed rows.
+Result<std::optional<std::string>> FindRightsColumn(const fs::path& path) {
+  std::optional<std::string> column;
+  std::error_code ignored;
+  if (!fs::is_regular_file(path, ignored) || !IsTextFile(path)) return column;
+  std::string text = ReadPrefix(path);
+  std::erase(text, '\0');
+  if (!MayHaveFileColumn(text)) return column;
+  WL_ASSIGN_OR_RETURN(text, ReadFile(path));
+  std::erase(text, '\0');
+  const auto check_row = [&](const TableRow& row) {
+    if (!column && MayBeUnreleased(row)) column = "release_date";
+    return Status();
   };
   const auto check_column = [&](const std::string& name) {
-    return record_error(ResemblesRightsColumn(name) ? Status(make_error(name)) : Status());
+    if (!column && ResemblesRightsColumn(name)) column = name;
+    return Status();
   };
-  // The manifest's other errors do not concern the directory.
-  std::ignore = ReadTable(text, GetManifestColumns(),
-                          [&](const TableRow& row) { return record_error(check_row(row)); },
-                          {.handle_row_error = [](const Status&) { return Status(); },
-                           .handle_unknown_column = check_column});
-  return status;
+  std::vector<std::string_view> file_column_names = GetManifestColumns()[0].aliases;
+  file_column_names.push_back(GetManifestColumns()[0].name);
+  for (const std::string_view name : file_column_names) {
+    const std::array<TableColumn, 2> columns{{{name}, {"release_date", false}}};
+    std::ignore = ReadTable(text, columns, check_row,
+                            {.handle_row_error = [](const Status&) { return Status(); },
+                             .handle_unknown_column = check_column});
+  }
+  return column;
 }
 
 // Converts `text` to NFC, and replaces each run of ASCII characters that a title ID cannot contain
@@ -267,6 +270,8 @@ class JobCollector {
   explicit JobCollector(const IngestInputs& inputs) : inputs_(inputs) {}
 
   IngestJobList CollectJobs() {
+    CheckNamedManifests();
+    if (rights_error_) return MakeRefusedList();
     if (inputs_.is_ladder) {
       RecordError(AddJob({.kind = SourceKind::kLadder, .files = inputs_.paths}));
     } else {
@@ -289,6 +294,8 @@ class JobCollector {
       }
     }
     for (const fs::path& path : subtitle_paths_) RecordError(AddJob({.files = {path}}));
+    if (rights_error_) return MakeRefusedList();
+    RefuseAmbiguousTitles();
     return std::move(list_);
   }
 
@@ -311,6 +318,51 @@ class JobCollector {
     if (status) return;
     ++entry_count_;
     list_.errors.push_back(status.error());
+  }
+
+  // A manifest's rows can name files in any directory. A title that does not come from its row
+  // would lack its rights, so such a manifest among the other inputs fails the whole command.
+  void CheckManifestHasNoRights(const fs::path& path, std::string_view remedy) {
+    if (rights_error_) return;
+    const Result<std::optional<std::string>> column = FindRightsColumn(path);
+    if (!column) {
+      rights_error_ = column.error();
+    } else if (*column) {
+      rights_error_ = MakeInvalidArgument(
+          "{} has the column {}, so no title is published; name that manifest {}", path.string(),
+          QuoteText(**column), remedy);
+    }
+  }
+
+  // A shell pattern names a manifest together with its files.
+  void CheckNamedManifests() {
+    const auto is_media = [](const fs::path& path) {
+      std::error_code ignored;
+      if (!fs::is_regular_file(path, ignored)) return fs::is_directory(path, ignored);
+      if (IsSubtitleFile(path) || IsManifest(path)) return false;
+      const Result<std::optional<std::string>> column = FindRightsColumn(path);
+      return !column || !*column;
+    };
+    const auto media_path = std::ranges::find_if(inputs_.paths, is_media);
+    if (media_path == inputs_.paths.end()) return;
+    for (const fs::path& path : inputs_.paths) {
+      if (!IsSubtitleFile(path)) CheckManifestHasNoRights(path, "without " + media_path->string());
+    }
+  }
+
+  IngestJobList MakeRefusedList() {
+    entry_count_ = 1;
+    return {.errors = {rights_error_.value()}};
+  }
+
+  void RefuseAmbiguousTitles() {
+    std::erase_if(list_.jobs, [&](const IngestJob& job) {
+      if (!ambiguous_title_ids_.contains(job.title_id)) return false;
+      list_.errors.push_back(MakeInvalidArgument(
+          "title {} is not published, because its rows state different rights; keep one row",
+          QuoteText(job.title_id)));
+      return true;
+    });
   }
 
   // Null if the default title ID of `path` is free.
@@ -362,11 +414,8 @@ class JobCollector {
   Status AddDirectory(const fs::path& directory) {
     WL_ASSIGN_OR_RETURN(const auto* names, ListDirectory(directory));
     for (const std::string& name : *names) {
-      std::error_code ignored;
-      if (!name.starts_with('.') && HasExtension(name, kTextExtensions) &&
-          fs::is_regular_file(directory / name, ignored) && IsManifest(directory / name)) {
-        WL_RETURN_IF_ERROR(CheckManifestHasNoRights(directory / name));
-      }
+      if (!name.starts_with('.') && HasExtension(name, kTextExtensions))
+        CheckManifestHasNoRights(directory / name, "instead of the directory");
     }
     std::ranges::move(playlist_finder_.FindTitlePlaylists(directory, *names),
                       std::back_inserter(playlists_));
@@ -438,6 +487,13 @@ class JobCollector {
     if (inputs_.name) job.name = inputs_.name;
     if (inputs_.description) job.description = inputs_.description;
     WL_RETURN_IF_ERROR(AddRightsOptions(inputs_.rights, job.rights));
+    const auto earlier = rights_by_title_id_.find(job.title_id);
+    if (earlier != rights_by_title_id_.end() && job.rights != inputs_.rights &&
+        job.rights != earlier->second) {
+      ambiguous_title_ids_.insert(job.title_id);
+      return MakeInvalidArgument("{}: an earlier row gives title {} other rights", file.string(),
+                                 QuoteText(job.title_id));
+    }
     WL_RETURN_IF_ERROR(ValidateJob(job));
     if (has_only_subtitles) return AddSubtitleJob(std::move(job));
     if (!inputs_.removed_subtitle_languages.empty())
@@ -465,13 +521,6 @@ class JobCollector {
   // Several arguments or rows may give subtitles of one title, which are then one job.
   Status AddSubtitleJob(IngestJob job) {
     const fs::path file = job.files.front();
-    // The row may be merged into an earlier one, which has its own rights.
-    const auto earlier = rights_by_title_id_.find(job.title_id);
-    if (earlier != rights_by_title_id_.end() && job.rights != inputs_.rights &&
-        job.rights != earlier->second) {
-      return MakeInvalidArgument("{}: an earlier row gives title {} other rights", file.string(),
-                                 QuoteText(job.title_id));
-    }
     for (const fs::path& path : std::exchange(job.files, {})) {
       if (!sidecar_files_.contains(path.lexically_normal()))
         job.subtitle_files.push_back({path, ParseSubtitleFileName(path, job.title_id).second});
@@ -548,6 +597,8 @@ class JobCollector {
   std::map<std::string, std::optional<size_t>> subtitle_job_indexes_;
   std::map<std::string, fs::path> files_by_title_id_;
   std::map<std::string, RightsChange> rights_by_title_id_;
+  std::set<std::string> ambiguous_title_ids_;  // Their rows state different rights.
+  std::optional<Error> rights_error_;          // It fails every title.
   std::map<fs::path, std::set<std::string>> names_by_directory_;
 };
 
