@@ -63,6 +63,25 @@ Each page states the total count, which depends on the time and the viewer's ter
 | A predicate on each title's rights, through the hash table | 13 to 15 ms | 25 to 27 ms |
 | **Windows in an array for the count; a search looks up only its matches** | 0.16 to 0.18 ms | 2.9 to 3.1 ms |
 
+## Review by a model tester
+
+A model tester that had not written the rights used two shards with TLS, from addresses inside and outside a territory and through a trusted proxy. It tried playlists, segments, `replaces_stream`, `with_media`,
+heartbeat URLs, a media token of an earlier stream with the same `Idempotency-Key`, one proxy connection for several viewers, respelled title IDs, and requests during takeovers and restarts. No request got media outside
+a title's rights. The defects were in how a title gets its rights, and in one refusal:
+
+| Defect | Fix |
+|---|---|
+| `ingest archive/*` published the files that sort before the manifest without their embargo, and under a second ID if the row had one | A manifest with rights beside other media fails the command. Matching files to rows was rejected: a manifest that cannot be read has no rows |
+| A manifest with rights protected only its own directory, and none if it was UTF-16, repeated a column or had only malformed rows | The check needs only the header, and fails the command |
+| Of two rows of one title, the first was published even if only the second had an embargo | Neither is published, in any part |
+| After the loss of a store, an `ingest` with one rights option made `restore` drop the other two | A record keeps a lifted field as `none` or `all`, and `restore` merges field by field |
+| An `ingest` before the `restore` overwrote the origins' only copy of rights that were newer than the backup | An origin's log keeps each field that the newer record lacks |
+| A relay redirected the next segment to the cached media URL at any address. The refusal abroad had no event, and a viewer who moved to another permitted territory got 403 for every later segment | The cache's key includes the address's territories. The address itself was rejected, because each change within a NAT pool would be a seek |
+
+A field that an origin keeps gets the newer record's revision. So an origin that missed a change before the store's loss can supply the older value, if the title is also ingested before the `restore`.
+
+The archive features had no defect: changed sources, subtitles and options were noticed, and rights survived parts, a copy in another directory, and EBU STL and TTML files that were replaced alone.
+
 ## Not done
 
 - The whole-cluster simulation has no addresses or windows. `tests/controller/core/rights_test.cc` runs the real cores on a virtual clock, with takeovers, clock errors and queues.

@@ -26,11 +26,15 @@ bool IsBackupOfRecord(const pb::TitleRecord& recovered, const pb::TitleRecord& r
          recovered_version->label().SerializeAsString() == version->label().SerializeAsString();
 }
 
-// An `ingest` between the loss of the store and its restore makes a newer record than `recovered`,
-// but without the rights that the title had.
-bool LacksRights(const pb::TitleRecord& record, const pb::TitleRecord& recovered) {
-  return (!record.has_rights() || recovered.revision() > record.revision()) &&
-         DecodeRights(record.rights()) != DecodeRights(recovered.rights());
+// Each field of the rights from the newest record that has it. An `ingest` between the loss of the
+// store and its restore makes the newest record, but with only the fields that it states.
+pb::TitleRights RecoverRights(const pb::TitleRecord& record,
+                              std::map<uint64_t, pb::TitleRights> rights_by_revision) {
+  OverlayRights(rights_by_revision[record.revision()], record.rights());
+  pb::TitleRights rights;
+  for (const auto& [revision, later_rights] : rights_by_revision)
+    OverlayRights(rights, later_rights);
+  return rights;
 }
 
 }  // namespace
@@ -89,9 +93,8 @@ void CatalogRecovery::AddRecord(const pb::TitleRecord& record) {
   std::optional<pb::TitleRecord>& restored = evidence.newest_restored_record;
   if (IsRestoredRecord(record) && (!restored || IsNewerRecord(record, *restored)))
     restored = record;
-  std::optional<pb::TitleRecord>& with_rights = evidence.newest_record_with_rights;
-  if (record.has_rights() && (!with_rights || IsNewerRecord(record, *with_rights)))
-    with_rights = record;
+  if (record.has_rights())
+    OverlayRights(evidence.rights_by_revision[record.revision()], record.rights());
   for (const pb::VersionRecord& version : record.versions()) {
     evidence.recorded_versions.try_emplace(version.manifest().version(), version);
   }
@@ -156,8 +159,8 @@ CatalogRecovery::Outcome CatalogRecovery::RecoverRecord(pb::TitleRecord record,
   outcome.is_changed = evidence.newest_record &&
                        !IsBackupOfRecord(*evidence.newest_record, record) &&
                        AdoptRecoveredRecord(record, *evidence.newest_record);
-  const std::optional<pb::TitleRecord>& with_rights = evidence.newest_record_with_rights;
-  const bool lacks_rights = with_rights && LacksRights(record, *with_rights);
+  const pb::TitleRights rights = RecoverRights(record, evidence.rights_by_revision);
+  const bool lacks_rights = DecodeRights(rights) != DecodeRights(record.rights());
   const std::optional<pb::VersionRecord>& taken_down = evidence.taken_down_version;
   const bool is_takedown_undone = taken_down && !record.is_taken_down() &&
                                   FindVersion(record, taken_down->manifest().version());
@@ -169,7 +172,7 @@ CatalogRecovery::Outcome CatalogRecovery::RecoverRecord(pb::TitleRecord record,
       (!record.has_restored_revision() || backup->revision() > record.restored_revision());
   if (outcome.is_republished || lacks_rights) {
     if (outcome.is_republished) SetCurrentVersion(record, *backup);
-    if (lacks_rights) SetRights(record, with_rights->rights());
+    if (lacks_rights) SetRights(record, rights);
     AdvanceRevision(record);
     outcome.is_changed = true;
   }

@@ -43,8 +43,7 @@ class CatalogRecovery {
     std::optional<uint64_t> taken_down_revision;
     std::optional<pb::TitleRecord> newest_record;
     std::optional<pb::TitleRecord> newest_restored_record;
-    // A record lacks the field only if no command has stated the title's rights in its store.
-    std::optional<pb::TitleRecord> newest_record_with_rights;
+    std::map<uint64_t, pb::TitleRights> rights_by_revision;
     std::map<uint64_t, pb::VersionRecord> recorded_versions;
     std::map<uint64_t, std::set<std::string>> holders_by_version;
   };

@@ -158,7 +158,7 @@ bool PublicationClient::IsLaterCommand(uint64_t store_revision) const {
 
 Status PublicationClient::CheckRights(const RightsChange& change) {
   if (change.empty()) return {};
-  const pb::TitleRights rights = EncodeRights(change.ApplyTo(initial_state_.rights));
+  const pb::TitleRights rights = EncodeRights(initial_state_.rights, change);
   WL_RETURN_IF_ERROR(controllers_->FetchBody(
       {.method = "POST", .target = "/v1/catalog/rights-check", .body = rights.SerializeAsString()},
       {.timeout = kControllerTimeout}));
@@ -298,7 +298,7 @@ Result<pb::TitleRights> PublicationClient::MergeRights(const Publication& state,
       is_overwritten(&TitleRights::available_until) || is_overwritten(&TitleRights::territories)) {
     return MakeSupersededError(title_id_, "set the rights of");
   }
-  return EncodeRights(rights);
+  return EncodeRights(state.rights, change);
 }
 
 }  // namespace wavelength

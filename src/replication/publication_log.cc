@@ -3,8 +3,11 @@
 #include <fcntl.h>
 #include <xxhash.h>
 
+#include <utility>
+
 #include "base/file.h"
 #include "replication/file_type.h"
+#include "replication/rights_record.h"
 #include "replication/title_record.h"
 
 namespace wavelength {
@@ -62,8 +65,13 @@ void PublicationLog::AddRecord(const pb::TitleRecord& record) {
           ? record.current_version() != logged.current_version() || IsNewerRecord(record, logged)
           : record.revision() > logged.revision();
   if (!is_new && !is_newer) return;
-  logged = record;
-  AppendEntry(record, pending_entries_);
+  // A record of a store that is not restored yet lacks the rights that the lost store had.
+  pb::TitleRecord former = std::exchange(logged, record);
+  if (former.has_rights()) {
+    logged.mutable_rights()->Swap(former.mutable_rights());
+    SetRights(logged, record.rights());
+  }
+  AppendEntry(logged, pending_entries_);
 }
 
 Status PublicationLog::Sync() {

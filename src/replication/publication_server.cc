@@ -136,13 +136,14 @@ Result<HttpResponse> PublicationServer::CheckRights(const ServerRequest& request
 
 Status PublicationServer::ValidateRights(const pb::TitleRights& rights) const {
   const auto names = std::views::transform(context_.config.territories, &TerritoryConfig::name);
-  for (const std::string& name : rights.territories()) {
+  const TitleRights decoded_rights = DecodeRights(rights);
+  for (const std::string& name : decoded_rights.territories) {
     if (std::ranges::count(names, name) > 0) continue;
     return MakeInvalidArgument(
         "the controller's configuration has no [[territory]] named {}; it has {}", QuoteText(name),
         names.empty() ? "none" : fmt::to_string(fmt::join(names, ", ")));
   }
-  return ValidateWindow(DecodeRights(rights));
+  return ValidateWindow(decoded_rights);
 }
 
 Result<HttpResponse> PublicationServer::GetUploadPlan(const ServerRequest& request) {
@@ -297,8 +298,8 @@ Result<HttpResponse> PublicationServer::ChangeLabel(const ServerRequest& request
   return ChangePublication(
       request, set_label,
       update.has_rights()
-          ? fmt::format("Set the rights of title {} to {{{}}}", QuoteText(title_id),
-                        update.rights().ShortDebugString())
+          ? fmt::format("Set the rights of title {} to {}", QuoteText(title_id),
+                        FormatRights(DecodeRights(update.rights())))
           : fmt::format("Renamed title {} to {}", QuoteText(title_id), QuoteText(update.name())));
 }
 

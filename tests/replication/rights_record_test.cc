@@ -100,5 +100,48 @@ TEST_F(RightsRecordTest, RestoreRecoversTheNewestRights) {
     EXPECT_EQ(GetRights(id), TitleRights{10s}) << id;
 }
 
+TEST_F(RightsRecordTest, RestoreRecoversEachFieldThatNoLaterCommandHasStated) {
+  for (const char* id : {"extended", "lifted"}) PublishVersion(id, 'a', {10s, 20s}).value();
+  const auto path = cluster_.directory.path() / "backup";
+  SaveBackupFile(cluster_.access, path).value();
+
+  LoseStore(cluster_);
+  cluster_.StartOrigin(0);
+  PublishVersion("extended", 'b', {.available_until = 30s}).value();
+  PublishVersion("lifted", 'b', {.available_from = std::optional<Duration>()}).value();
+  RestoreAndListDifferences(cluster_, path);
+  EXPECT_EQ(GetRights("extended"), (TitleRights{10s, 30s}));
+  EXPECT_EQ(GetRights("lifted"), (TitleRights{{}, 20s}));
+
+  OpenClient("extended")
+      .ChangeLabel({.rights = {.available_from = std::optional<Duration>()}})
+      .value();
+  OpenClient("extended").ChangeLabel({.rights = {.available_until = 40s}}).value();
+  RestoreAndListDifferences(cluster_, path);
+  EXPECT_EQ(GetRights("extended"), (TitleRights{{}, 40s}));
+}
+
+TEST_F(RightsRecordTest, AnIngestBeforeTheRestoreKeepsRightsThatOnlyOriginsHave) {
+  const auto path = cluster_.directory.path() / "backup";
+  SaveBackupFile(cluster_.access, path).value();
+  PublishVersion("film", 'a', {10s}).value();
+
+  LoseStore(cluster_);
+  cluster_.StartOrigin(0);
+  cluster_.AddTitle("film", 'b');
+  RestoreAndListDifferences(cluster_, path);
+  EXPECT_EQ(GetRights(), TitleRights{10s});
+}
+
+TEST(OverlayRightsTest, ReplacesTerritoriesOnlyIfTheLaterRightsStateThem) {
+  pb::TitleRights rights = EncodeRights({.territories = {"at", "de"}}, {});
+  OverlayRights(rights, EncodeRights({}, {10s}));
+  EXPECT_EQ(DecodeRights(rights), (TitleRights{10s, {}, {"at", "de"}}));
+  OverlayRights(rights, EncodeRights({}, {.territories = {{"fr"}}}));
+  EXPECT_EQ(DecodeRights(rights), (TitleRights{10s, {}, {"fr"}}));
+  OverlayRights(rights, EncodeRights({}, {.territories = std::vector<std::string>()}));
+  EXPECT_EQ(DecodeRights(rights), TitleRights{10s});
+}
+
 }  // namespace
 }  // namespace wavelength
