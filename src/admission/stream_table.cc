@@ -150,14 +150,17 @@ void StreamTable::HoldReplacedLoad(StreamId replaced_id, const PlannedStream& su
 void StreamTable::SetSharedLink(SharedLinkIndex index, LinkScope scope) {
   const LedgerResource& link = ledger_.GetResource(ResourceId::ForSharedLink(index));
   const bool has_new_members = scope.members != link.scope->members;
-  const auto is_changed = [&](std::optional<NodeIndex> node) {
-    return node && scope.Contains(*node) != link.scope->Contains(*node);
+  const auto is_changed = [&](std::optional<NodeIndex> origin, std::optional<NodeIndex> relay) {
+    return origin && relay &&
+           (scope.Contains(*origin) && scope.Contains(*relay)) !=
+               link.CarriesFetch(*origin, *relay);
   };
   std::vector<const PlannedStream*> streams;
   for (const StreamTableEntry& entry : entries().first(has_new_members ? entries_.size() : 0)) {
     const StreamPath& path = entry.path;
-    if (entry.uses_origin && (is_changed(path.relay) || is_changed(path.origin) ||
-                              is_changed(path.backup_relay) || is_changed(path.backup_origin))) {
+    if (entry.uses_origin &&
+        (is_changed(path.origin, path.relay) || is_changed(path.origin, path.backup_relay) ||
+         is_changed(path.backup_origin, path.relay))) {
       streams.push_back(entry.stream.get());
     }
   }

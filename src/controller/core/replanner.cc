@@ -3,6 +3,8 @@
 namespace wavelength {
 namespace {
 
+// The leader appends nothing during a round, so that must be far shorter than a takeover's timeout.
+constexpr size_t kMaxRequestsPerRound = 1024;
 constexpr Duration kResumeInterval = 500ms;
 // A suspended player waits this long for its own relay while another has capacity. It may be able
 // to reconnect although it has not said so.
@@ -45,14 +47,27 @@ void Replanner::RequestResumes() {
   }
 }
 
+Replanner::Requests Replanner::TakeRequests() {
+  Requests requests;
+  while (!requests_.empty() && requests.size() < kMaxRequestsPerRound) {
+    const auto next = requests_.upper_bound(last_taken_id_);
+    Requests::node_type request =
+        requests_.extract(next == requests_.end() ? requests_.begin() : next);
+    last_taken_id_ = request.key();
+    requests.insert(std::move(request));
+  }
+  return requests;
+}
+
 void Replanner::StartRound() {
   if (is_round_running_) return;
   RequestResumes();
   std::vector<StreamId> ids = context_.planner.SelectStreamsToReplan(context_.ledger_time());
-  for (const auto& [id, request] : requests_) ids.push_back(id);
+  Requests requests = TakeRequests();
+  for (const auto& [id, request] : requests) ids.push_back(id);
   if (ids.empty()) return;
   is_round_running_ = true;
-  queries_.QueryStreams(ids, [this, requests = std::exchange(requests_, {})](auto answers) {
+  queries_.QueryStreams(ids, [this, requests = std::move(requests)](auto answers) {
     FinishRound(requests, std::move(answers));
   });
 }

@@ -33,6 +33,8 @@ class Replanner {
 
   // A suspended player that has kept its connection makes no call, and its relay no report.
   void RequestResumes();
+  // Successive calls take turns through a long list.
+  Requests TakeRequests();
   void FinishRound(const Requests& requests, std::vector<ReportedProgress> answers);
   // Handles a request that pauses or resumes its stream; returns false for any other.
   bool ChangePauseState(const Request& request, const ReportedProgress& answer);
@@ -45,6 +47,7 @@ class Replanner {
   ProgressQueries& queries_;
   ChangePipeline& changes_;
   Requests requests_;
+  StreamId last_taken_id_ = 0;
   Instant next_resume_time_;
   bool is_round_running_ = false;
 };

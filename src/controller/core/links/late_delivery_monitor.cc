@@ -67,7 +67,11 @@ void LateDeliveryMonitor::RunTimers() {
   std::erase_if(limits_, [&](auto& entry) { return table_[entry.first].record.relays().empty(); });
   std::erase_if(unproven_links_, [&](auto& entry) { return !limits_.contains(entry.second); });
   if (!late_paths_.empty()) ExplainLatePaths();
-  for (const auto& [node, paths] : GroupUnexplainedPaths()) LimitPaths(node, paths);
+  const size_t link_count = limits_.size();
+  for (const auto& [node, paths] : GroupUnexplainedPaths()) {
+    // A new link enters thousands of streams in the ledger, and the log must not wait for several.
+    if (limits_.size() == link_count) LimitPaths(node, paths);
+  }
   LimitUnprovenOrigins();
   RaiseLimits();
 }

@@ -232,6 +232,8 @@ void SharedLinkMonitor::SpreadBatches() {
 }
 
 void SharedLinkMonitor::PublishCapacities() {
+  // A new link enters thousands of streams in the ledger, and the log must not wait for several.
+  bool has_added_link = false;
   for (size_t index = 0; index < links_->link_count(); ++index) {
     std::optional<SharedLinkIndex>& table_index = table_indexes_[index];
     if (!IsActive(index)) {
@@ -239,6 +241,7 @@ void SharedLinkMonitor::PublishCapacities() {
         PutUnmeasuredCapacity(*table_index, std::nullopt);
       continue;
     }
+    if (!table_index && std::exchange(has_added_link, true)) continue;
     if (!table_index) table_index = writer_.PutRecord(MakeInferredRecord(links_->GetPaths(index)));
     const CapacityEstimator& estimator = links_->GetEstimator(index);
     table_.SetProofMargin(*table_index,
