@@ -2,6 +2,9 @@
 
 #include <gtest/gtest.h>
 
+#include <cmath>
+#include <numbers>
+
 #include "capacity/link_rates.h"
 #include "capacity/media/batch_cycle.h"
 
@@ -33,16 +36,32 @@ class CapacityEstimatorTest : public testing::Test {
     const Bytes delivered = is_shaper_late ? 0_B : std::min(deliverable, capacity_ * kSlotTime);
     backlog_ += submitted - delivered;
     now_ += kSlotTime;
+    reverse_queue_slot_count_ += has_reverse_queue_;
     const Duration delay = std::min(backlog_ / capacity_, max_queue_delay_) + added_delay_;
-    estimator_.AddSlot({.end_time = now_,
-                        .duration = kSlotTime,
-                        .delivered = delivered,
-                        .submitted = submitted,
-                        .queue_delay = lacks_timestamps_ ? std::nullopt : std::optional(delay),
-                        .timestamp_count = estimator_.is_measuring_drop() ? 4 : 1,
-                        .withheld_time = withheld_time_,
-                        .has_loss = max_queue_delay_ == 0us && backlog_ > 0_B,
-                        .lacks_timestamps = lacks_timestamps_});
+    estimator_.AddSlot(
+        {.end_time = now_,
+         .duration = kSlotTime,
+         .delivered = CountAcknowledgements(delivered),
+         .submitted = submitted,
+         .queue_delay = lacks_timestamps_ || is_path_down_ ? std::nullopt : std::optional(delay),
+         .timestamp_count = estimator_.is_measuring_drop() ? 4 : 1,
+         .withheld_time = withheld_time_,
+         .reverse_delay = GetReverseDelay(),
+         .has_loss = max_queue_delay_ == 0us && backlog_ > 0_B,
+         .lacks_timestamps = lacks_timestamps_});
+  }
+
+  // The queue of the opposite direction grows to 60 ms and drains again in every 300 ms.
+  Duration GetReverseDelay() const {
+    return FromSeconds(0.06 * std::pow(std::sin(std::numbers::pi * reverse_queue_slot_count_ / 15), 2));
+  }
+
+  Bytes CountAcknowledgements(Bytes delivered) {
+    if (!has_queued_acknowledgements_) return delivered;
+    unacknowledged_ += delivered;
+    const Bytes size = std::max(unacknowledged_ - capacity_ * GetReverseDelay(), 0_B);
+    unacknowledged_ -= size;
+    return size;
   }
 
   void RunFor(Duration duration) {
@@ -71,6 +90,11 @@ class CapacityEstimatorTest : public testing::Test {
   Duration max_queue_delay_ = 50ms;  // 0 for a policer.
   int late_slot_interval_ = 0;  // Unless it is 0, the link is stopped in one of this many slots.
   bool lacks_timestamps_ = false;
+  bool has_reverse_queue_ = false;
+  int reverse_queue_slot_count_ = 0;
+  bool is_path_down_ = false;
+  bool has_queued_acknowledgements_ = false;
+  Bytes unacknowledged_;
   Duration withheld_time_{};  // In each slot.
   Rate demand_;
   Rate media_rate_;
@@ -220,6 +244,79 @@ TEST_P(DropPhaseTest, WithoutTimestampsADropIsMeasuredWithin900Ms) {
   capacity_ = 600_Mbps;
   EXPECT_LE(RunUntilLimitChanges(2s), 900ms);
   EXPECT_NEAR(estimator_.limit() / capacity_, 1, 0.01);
+}
+
+TEST_P(DropPhaseTest, AShortOutageIsNoDrop) {
+  StartLoad(kUsableRate, 900_Mbps);
+  RunFor(kSlotTime * GetParam());
+  capacity_ = 1_kbps;
+  is_path_down_ = true;
+  RunFor(260ms);
+  capacity_ = kLinkRate;
+  is_path_down_ = false;
+  RunFor(1s);
+  EXPECT_EQ(estimator_.limit(), kLinkRate);
+}
+
+TEST_P(DropPhaseTest, ADropJustBelowASteadyDemandIsMeasuredWithinASecond) {
+  StartLoad(700_Mbps, 500_Mbps);
+  RunFor(kSlotTime * GetParam());
+  capacity_ = 680_Mbps;
+  EXPECT_LE(RunUntilLimitChanges(2s), 1s);
+  EXPECT_NEAR(estimator_.limit() / capacity_, 1, 0.01);
+}
+
+// A queue of the opposite direction holds back acknowledgements for a varying time.
+TEST_P(DropPhaseTest, ADropIsMeasuredWithinASecondWhileAcknowledgementsAreQueued) {
+  StartLoad(kUsableRate, 700_Mbps);
+  RunFor(kSlotTime * GetParam());
+  capacity_ = 600_Mbps;
+  has_reverse_queue_ = has_queued_acknowledgements_ = true;
+  EXPECT_LE(RunUntilLimitChanges(2s), 1s);
+  EXPECT_NEAR(estimator_.limit() / capacity_, 1, 0.03);
+}
+
+TEST_P(DropPhaseTest, AReverseQueueThatAcknowledgementsPassChangesNoEstimate) {
+  StartLoad(kUsableRate, 700_Mbps);
+  RunFor(kSlotTime * GetParam());
+  capacity_ = 600_Mbps;
+  has_reverse_queue_ = true;
+  EXPECT_LE(RunUntilLimitChanges(2s), 1s);
+  EXPECT_NEAR(estimator_.limit() / capacity_, 1, 0.01);
+}
+
+TEST_P(DropPhaseTest, ADropBehindAShortQueueIsMeasuredWithin600Ms) {
+  max_queue_delay_ = 4ms;
+  StartLoad(kUsableRate, 700_Mbps);
+  RunFor(kSlotTime * GetParam());
+  capacity_ = 600_Mbps;
+  EXPECT_LE(RunUntilLimitChanges(2s), 600ms);
+  EXPECT_NEAR(estimator_.limit() / capacity_, 1, 0.01);
+}
+
+TEST_P(DropPhaseTest, ADeepDropIsMeasuredWithin600Ms) {
+  StartLoad(kUsableRate, 900_Mbps);
+  RunFor(kSlotTime * GetParam());
+  capacity_ = 200_Mbps;
+  EXPECT_LE(RunUntilLimitChanges(2s), 600ms);
+  EXPECT_NEAR(estimator_.limit() / capacity_, 1, 0.01);
+}
+
+TEST_F(CapacityEstimatorTest, AFlappingLinkKeepsItsLowerLimit) {
+  StartLoad(kUsableRate, 500_Mbps);
+  for (const Duration half_period : {1s, 2s, 3s, 7s}) {
+    int change_count = 0;
+    for (Duration time{}; time < 120s; time += kSlotTime) {
+      capacity_ = time / half_period % 2 == 0 ? 600_Mbps : kLinkRate;
+      const Rate limit = estimator_.limit();
+      RunSlot();
+      change_count += estimator_.limit() != limit;
+    }
+    EXPECT_LE(change_count, 3) << ToSeconds(half_period);
+    capacity_ = kLinkRate;
+    RunFor(45s);
+    EXPECT_EQ(estimator_.limit(), kLinkRate);
+  }
 }
 
 TEST_F(CapacityEstimatorTest, TheLimitRisesInOneStepAfterTheHoldDown) {

@@ -35,14 +35,15 @@ constexpr double kMinProvenBusyFraction = 0.7;
 constexpr double kMinQueuelessDropFraction = 0.05;
 
 // A timestamp shows that the link was busy for as long as it waited. A node's host can delay it by
-// kMinQueueDelay on an idle link too.
-double ComputeProvenBusyFraction(const std::vector<LinkSlot>& slots) {
+// kMinQueueDelay on an idle link too, which matters if the delivery `has_gaps`.
+double ComputeProvenBusyFraction(const std::vector<LinkSlot>& slots, bool has_gaps) {
+  const Duration host_delay = has_gaps && slots.front().submitted ? kMinQueueDelay : 0us;
   Duration busy_time{};
   Duration total_time{};
   Duration delay{};
   for (const LinkSlot& slot : slots) {
     delay = slot.queue_delay.value_or(std::max(delay - slot.duration, 0us));
-    const Duration proven_delay = std::max(delay - (slot.submitted ? kMinQueueDelay : 0us), 0us);
+    const Duration proven_delay = std::max(delay - host_delay, 0us);
     const Duration proven_time = proven_delay * std::max(slot.timestamp_count, 1);
     busy_time += slot.has_loss ? slot.duration : std::min(proven_time, slot.duration);
     total_time += slot.duration;
@@ -71,20 +72,19 @@ bool HasSteadyShortfall(const std::vector<LinkSlot>& slots, Rate min_healthy_rat
                                              delivered < submitted.ScaleBy(kUsableGoodputFraction));
 }
 
+bool HasReverseDelayChanged(const std::vector<LinkSlot>& slots) {
+  const auto get_delay = [](const LinkSlot& slot) { return slot.reverse_delay.value_or(0us); };
+  const auto [min_slot, max_slot] = std::ranges::minmax_element(slots, {}, get_delay);
+  return get_delay(*max_slot) - get_delay(*min_slot) > kTypicalCountingError;
+}
+
 struct RateFit {
   Rate rate;
-  Duration duration{};
   Duration counting_error{};  // The spread of the totals around the line, as a time at `rate`.
-  Duration withheld_time{};
 };
 
-// Fits a line to the total that `slots` have delivered, by least squares.
-RateFit FitRate(const std::vector<LinkSlot>& slots) {
-  std::vector<std::pair<double, double>> points{{0, 0}};  // Seconds and bits.
-  for (const LinkSlot& slot : slots) {
-    points.emplace_back(points.back().first + ToSeconds(slot.duration),
-                        points.back().second + 8.0 * static_cast<double>(slot.delivered.count()));
-  }
+// Fits a line to `points`, which are seconds and bits, by least squares.
+RateFit FitLine(const std::vector<std::pair<double, double>>& points) {
   double mean_time = 0;
   for (const auto& [time, bits] : points) mean_time += time / static_cast<double>(points.size());
   double covariance = 0;
@@ -94,16 +94,31 @@ RateFit FitRate(const std::vector<LinkSlot>& slots) {
     variance += (time - mean_time) * (time - mean_time);
   }
   const double slope = std::max(covariance / variance, 1.0);
-  double min_residual = 0;
-  double max_residual = 0;
+  double min_residual = points.front().second / slope - points.front().first;
+  double max_residual = min_residual;
   for (const auto& [time, bits] : points) {
     min_residual = std::min(min_residual, bits / slope - time);
     max_residual = std::max(max_residual, bits / slope - time);
   }
-  Duration withheld_time{};
-  for (const LinkSlot& slot : slots) withheld_time += slot.withheld_time;
-  return {Rate(std::llround(slope)), FromSeconds(points.back().first),
-          std::max(FromSeconds(max_residual - min_residual), kMinCountingError), withheld_time};
+  return {Rate(std::llround(slope)),
+          std::max(FromSeconds(max_residual - min_residual), kMinCountingError)};
+}
+
+// Of the total that `slots` have delivered. Some queues let acknowledgements pass, so a total is
+// dated back by the queue of the opposite direction only if that halves the counting error.
+RateFit FitRate(const std::vector<LinkSlot>& slots) {
+  std::vector<std::pair<double, double>> points{{0, 0}};
+  std::vector<std::pair<double, double>> dated_points;
+  for (const LinkSlot& slot : slots) {
+    const double time = points.back().first + ToSeconds(slot.duration);
+    const double bits = points.back().second + 8.0 * static_cast<double>(slot.delivered.count());
+    points.emplace_back(time, bits);
+    if (slot.reverse_delay) dated_points.emplace_back(time - ToSeconds(*slot.reverse_delay), bits);
+  }
+  const RateFit fit = FitLine(points);
+  if (dated_points.size() * 3 < points.size() * 2) return fit;
+  const RateFit dated_fit = FitLine(dated_points);
+  return dated_fit.counting_error * 2 <= fit.counting_error ? dated_fit : fit;
 }
 
 }  // namespace
@@ -158,11 +173,16 @@ std::optional<Rate> DropDetector::AddSlot(const LinkSlot& slot, const SlotHistor
 }
 
 std::optional<Rate> DropDetector::EvaluateMeasurement(Rate limit) {
-  const RateFit fit = FitRate(measurement_->slots);
-  const Duration duration = fit.duration + kSlotTime / 2;  // Slots vary in length.
+  Duration duration = kSlotTime / 2;  // Slots vary in length.
+  Duration withheld_time{};
+  for (const LinkSlot& slot : measurement_->slots) {
+    duration += slot.duration;
+    withheld_time += slot.withheld_time;
+  }
   if (ToSeconds(duration) * kMaxRelativeError < ToSeconds(kMinCountingError)) return std::nullopt;
-  const Rate min_healthy_rate = limit.ScaleBy(
-      kUsableGoodputFraction * (1 - ToSeconds(fit.withheld_time) / ToSeconds(fit.duration)));
+  const RateFit fit = FitRate(measurement_->slots);
+  const Rate min_healthy_rate =
+      limit.ScaleBy(kUsableGoodputFraction * (1 - ToSeconds(withheld_time) / ToSeconds(duration)));
   // The error can be at either end of the measurement.
   const double error = ToSeconds(2 * fit.counting_error - kMinCountingError) / ToSeconds(duration);
   const double suspicion_error =
@@ -170,12 +190,16 @@ std::optional<Rate> DropDetector::EvaluateMeasurement(Rate limit) {
   const bool is_refuted =
       fit.rate >= min_healthy_rate ||
       fit.rate > measurement_->suspected_rate.ScaleBy(1 + kMeasuringExcess / 2 + suspicion_error);
-  const bool is_drop = !is_refuted &&
-                       ComputeProvenBusyFraction(measurement_->slots) >= kMinProvenBusyFraction &&
-                       HasSteadyShortfall(measurement_->slots, min_healthy_rate) &&
-                       (!has_loss_ || fit.rate >= limit.ScaleBy(kMinQueuelessDropFraction)) &&
-                       fit.rate < min_healthy_rate.ScaleBy(1 - error) &&
-                       (error <= kMaxRelativeError || duration >= kMaxCertainDropTime);
+  const bool has_gaps = fit.counting_error > kMinCountingError;
+  // A reverse queue that grows evenly looks like a lower rate until it stops growing.
+  const bool is_exact = error <= kMaxRelativeError && !HasReverseDelayChanged(measurement_->slots);
+  const bool is_drop =
+      !is_refuted &&
+      ComputeProvenBusyFraction(measurement_->slots, has_gaps) >= kMinProvenBusyFraction &&
+      HasSteadyShortfall(measurement_->slots, min_healthy_rate) &&
+      (!has_loss_ || fit.rate >= limit.ScaleBy(kMinQueuelessDropFraction)) &&
+      fit.rate < min_healthy_rate.ScaleBy(1 - error) &&
+      (is_exact || duration >= kMaxCertainDropTime);
   if (!is_drop && !is_refuted && duration < kMaxMeasurementTime) return std::nullopt;
   const Instant end_time = std::exchange(measurement_, std::nullopt)->slots.back().end_time;
   // The next suspicion must not count the padding that has tested a loss.

@@ -174,11 +174,13 @@ void CapacityCore::ReadSlot(Link& link) {
   const Duration duration = link.reading->time - last->time;
   const Bytes media = link.reading->totals.media - last->totals.media;
   const Bytes lossy_size = link.reading->lossy_size - last->lossy_size;
+  // A relay reads its egress first. No link follows its ingress, which counts arrivals.
+  const std::optional<Duration> reverse_delay = links_.back().slot_delay;
   const bool has_loss = link.loss_signal.AddSlot(media + padding, lossy_size, link.reading->time);
   link.media_rate += (media / duration - link.media_rate) / kMediaAveragingSlotCount;
   link.estimator.AddSlot({link.reading->time, duration, media + padding, submitted, delay,
-                          timestamp_count, std::min(withheld_time_, duration), has_loss,
-                          LacksTimestamps()});
+                          timestamp_count, std::min(withheld_time_, duration), reverse_delay,
+                          has_loss, LacksTimestamps()});
   spdlog::trace(
       "{} slot: time_us {} duration_us {} media {} padding {} submitted {} delay_us {} "
       "target_bps {} measured_bps {} limit_bps {} measuring {:d} timestamps {} lossy {} "
@@ -202,7 +204,10 @@ Instant CapacityCore::SendPadding(Link& link, Instant now) {
     link.account.StartOffer(offer->rate, offer->is_immediate ? 0us : media_delay, now);
   }
   const Bytes size = link.account.TakePadding(offer->rate, now);
-  if (size > 0_B && link.pacer.IsIdleBy(now + kPaddingInterval)) {
+  if (!link.pacer.IsIdleBy(now + kPaddingInterval)) {
+    // Media that a full socket interrupts can occupy the pacer at most calls and yet fall short.
+    link.account.PostponePadding(size);
+  } else if (size > 0_B) {
     // Padding that was due earlier takes the time in which the link has been idle since.
     link.pacer.ConsumeBytes(size, now - std::max(size / offer->rate - kPaddingInterval, 0us));
     link.counted_size += size;

@@ -19,6 +19,9 @@ class PaddingAccount {
 
   void AddMedia(Bytes size) { due_size_ -= size; }
 
+  // Returns padding that could not be sent yet.
+  void PostponePadding(Bytes size) { due_size_ += size; }
+
   // The padding that is due counts as sent. A late call makes up for LinkPacer::kMaxCatchUpTime.
   Bytes TakePadding(Rate rate, Instant now) {
     // Media that is further ahead has left the window of a proof.
