@@ -53,7 +53,8 @@ class CapacityEstimatorTest : public testing::Test {
 
   // The queue of the opposite direction grows to 60 ms and drains again in every 300 ms.
   Duration GetReverseDelay() const {
-    return FromSeconds(0.06 * std::pow(std::sin(std::numbers::pi * reverse_queue_slot_count_ / 15), 2));
+    return FromSeconds(0.06 *
+                       std::pow(std::sin(std::numbers::pi * reverse_queue_slot_count_ / 15), 2));
   }
 
   Bytes CountAcknowledgements(Bytes delivered) {
@@ -210,7 +211,19 @@ TEST_F(CapacityEstimatorTest, ASlowSenderOnAHostThatDelaysItsTimestampsIsNoDrop)
   EXPECT_EQ(RunUntilLimitChanges(10s), 10s);
 }
 
+TEST_F(CapacityEstimatorTest, AQueueThatNeverDrainsIsADropDespiteWithheldCpuTime) {
+  StartLoad(kUsableRate, 700_Mbps);
+  withheld_time_ = kSlotTime / 5;
+  capacity_ = 780_Mbps;
+  media_rate_ = 900_Mbps;
+  max_queue_delay_ = 60ms;
+  backlog_ = capacity_ * 100ms;
+  EXPECT_LE(RunUntilLimitChanges(2s), 1s);
+  EXPECT_NEAR(estimator_.limit() / capacity_, 1, 0.01);
+}
+
 TEST_F(CapacityEstimatorTest, OnlyAShortfallBeyondTheWithheldCpuTimeIsADrop) {
+  max_queue_delay_ = 30ms;
   StartLoad(kUsableRate, 700_Mbps);
   withheld_time_ = kSlotTime * 2 / 5;
   capacity_ = 600_Mbps;

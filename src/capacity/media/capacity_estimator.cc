@@ -43,6 +43,9 @@ constexpr double kIdleDemandFraction = 0.1;
 // Of the limit, outside offers. Acknowledgements and handshakes take up to 3% of a link, and TCP
 // sends writes unevenly, so a batch at the full rate would leave a queue.
 constexpr double kMinRoutinePacingFraction = 0.9;
+// A late sender queues at most LinkPacer::kMaxCatchUpTime, and a stopped link drains when it runs.
+// So a lack of CPU time does not explain a queue that stays at least this long.
+constexpr Duration kMinStandingQueueDelay = 40ms;
 // A queue of up to this time comes from the bursts of several senders, and drains by itself.
 constexpr Duration kToleratedBacklogTime = 10ms;
 // The pacing rate drains the rest within this time, which is several times the delay of a sample.
@@ -137,6 +140,8 @@ void CapacityEstimator::StartCycle(Instant now) {
 
 void CapacityEstimator::AddSlot(LinkSlot slot) {
   const Instant now = slot.end_time;
+  if (slot.queue_delay) lasting_delay_.AddSlot(*slot.queue_delay);
+  if (lasting_delay_.GetDelay() >= kMinStandingQueueDelay) slot.withheld_time = 0us;
   history_.AddSlot(slot);
   // The relays' own queues lie behind a shared link, and can release bytes faster than it delivers.
   // If it has a queue too, it may be slower than it seems, unless it seems as fast as expected.

@@ -4,6 +4,7 @@
 #include <optional>
 
 #include "capacity/media/drop_detector.h"
+#include "capacity/media/lasting_delay.h"
 #include "capacity/media/limit_recovery.h"
 #include "protocol/node.pb.h"
 
@@ -85,6 +86,7 @@ class CapacityEstimator {
   std::deque<TimedRate> demands_;  // Of the last second, ascending in both fields.
   std::deque<TimedRate> proofs_;   // With their expiry times.
   SlotHistory history_;
+  LastingDelay lasting_delay_;
   DropDetector detector_;
   Instant measurement_start_time_;
   LimitRecovery recovery_;

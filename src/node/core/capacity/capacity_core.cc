@@ -7,10 +7,10 @@
 namespace wavelength {
 namespace {
 
-// A wakeup of a node with ample CPU time is at most this late.
-constexpr Duration kTimerResolution = 1ms;
 // A worker sleeps for one tick of its timer, and the link stays busy if it wakes a tick late.
-constexpr Duration kPacerBurst = 2 * kTimerResolution;
+constexpr Duration kPacerBurst = 2ms;
+// A wakeup can wait this long for another thread's time slice, which stops no queue or device.
+constexpr Duration kMaxSchedulingDelay = 4ms;
 // A takeover ends sooner, so origins leave the ledger time only of a shard that has stopped.
 constexpr Duration kShardTimeout = 3s;
 // The longest step interval is four cycles, so their mean includes every stream.
@@ -97,7 +97,7 @@ void CapacityCore::HandleReply(const TimestampMessage& reply, Instant arrival_ti
 }
 
 Instant CapacityCore::Flush(Instant now) {
-  if (now - kTimerResolution > flush_time_) withheld_time_ += now - flush_time_;
+  if (now - kMaxSchedulingDelay > flush_time_) withheld_time_ += now - flush_time_;
   const bool ends_slot = now >= slot_end_time_;
   if (ends_slot) EndSlot(now);
   const bool is_measuring_drop =
