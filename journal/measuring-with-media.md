@@ -1,7 +1,7 @@
 # Measuring capacity with the media itself
 
-`measure_with_media` is off. [The manual](../docs/capacity.md#the-model) has its model. It is meant to replace the probes, and
-[the remaining steps](#remaining-steps) say what must come first.
+[The manual](../docs/capacity.md#the-model) has the model, and [another entry](shared-links-with-media.md) the shared links and shards. The probes were last in
+`b8d08eab`. The sections up to [the results](#results) describe the first version, which was behind a switch. [Nodes on busy hosts](#nodes-on-busy-hosts) and the later ones have what changed since.
 
 ## The problem
 
@@ -104,27 +104,97 @@ In C's `egress3_drop`, padding took 0.9% of the full links and 0.1% of the other
 
 With the switch off, two seeds gave the same history hashes as builds without this code. With it on, a seed takes about twice the CPU time.
 
-## Remaining steps
+## Nodes on busy hosts
+
+Real processes on six cores of a machine that was compiling, mostly built at `-O1`. The host stole 0 to 50% of them, so rows differ in more than their change. `SPDLOG_LEVEL=trace` logs each slot.
+
+### A late node could not prove its link
+
+A pacer with a burst of 4 ms lost all time by which its worker woke later than that, so a node that ran half of the time proved half of its link. Now a caller that had to wait may use
+up to 40 ms of the lost time, and so may padding. Two origins and four relays had links eight times as fast as configured, `byte_scale` 1/16, and 56 plays a second up to a third of the origins'
+links. Signals stopped each node at random, for exponentially distributed times.
+
+| Build | Mean run; mean stop | Steal | Queued of 1,407 plays | Time in which an origin's `measured` was 10% below its target |
+|---|---|---|---|---|
+| No catch-up | 15; 20 ms | 36% | 89 | 24% |
+| Catch-up | 15; 20 ms | 30% | 0 | 0.6% |
+| Catch-up and routine pacing | 15; 35 ms | 11% | 29 | 17% |
+
+No play was refused, and nobody stalled. The first version of the catch-up ended a wait at the next transfer. A waiter that found only stale entries left its mark, so the next batch began with a burst of 40 ms.
+
+### False limits
+
+We expected late acknowledgements. The traces showed links that really were slow: a host that stops a virtual CPU stops the shaper on it, so all timestamps wait and the rate falls. `startup.toml` for 30 s:
+
+| Build | Disturbance | Steal | Links with a false limit, of 20 |
+|---|---|---|---|
+| First version | The delay lines and viewers stopped for a third of the time | 33% | 2 |
+| | Twelve busy loops | 37% | 1 |
+| Timestamps must cover the time; most slots must be slow | The same stops | 27% | 0 |
+| | None, four runs | 31, 35, 46, 50% | 0, 1, 10, 8 |
+| And withheld time is excused | None, six runs | 0 to 19% | 0 |
+
+- **Withheld time** is the lateness of the node's own wakeups, which come every 5 ms in a measurement. Only a shortfall beyond it is a drop. In the six false limits that we read, slots were up to 69 ms long.
+  The host never again stole over 40%, so the last row does not repeat the hardest condition.
+- **Its cost.** Waiting behind other threads counts too, though it stops no shaper. With three clusters on six cores, real drops took 1.4, 1.7 and 2.4 s. So wakeups under 4 ms late do not count, and nothing excuses a queue that
+  stays above 40 ms.
+- **Failed: requiring more submitted than delivered.** An origin submits only what its sockets take, so a real drop took 1.02 s. A queue of 20 ms now suffices instead.
+- **Failed: taking 3 ms off every timestamp.** Paced connections keep only 5 ms in their own host's queue, so the drop of an only origin took 0.84 and 2.05 s. It now applies only if the delivery has gaps.
+  That run also showed that padding which met a busy pacer was discarded. With both fixes, those cases took 0.32 and 0.42 s.
+- One relay's egress dropped by 75% as another relay was killed: no other link got a limit, and nobody stalled (one run, 2% steal).
+
+### The bias of egress limits
+
+Padding goes to near peers, so it was acknowledged up to 60 ms sooner than the media that it displaced during a measurement. It now counts later by the difference of the two mean round trips.
+`origin3_drop` on `regional` went from +6.1% to -0.3%, and `egress3_drop` on `rural` from -5.6% and a later false increase of 12% to -2.2%. Selective acknowledgements and short segments were not the cause.
+A queue of the opposite direction also delays acknowledgements, so a fit is dated back by it if that halves its error. Only a unit test shows that gain, from -21% to under 3%, because scaled links let acknowledgements pass.
+
+## Loss, and blocked UDP
+
+A slot counts as busy if connections with losses carried most of the recent bytes, and no path shows a deep queue. Losses do not say where they occur, so the measurement adds a quarter of padding on other paths:
+if that arrives in addition, the link is no bottleneck. Without timestamps, a cycle that fails to prove the demand takes the place of the losses. One run each on `regional`:
+
+| Bottleneck | Found after | Error | Stalls |
+|---|---|---|---|
+| A 40% drop of an ingress with a queue of 5 ms | 0.26 s | 0.5% | 0 |
+| A policer at 40% of an ingress, whose bucket holds 1 s and lasted about 2 s | 2.6 s | 3%; one false increase, for 0.7 s | 0 |
+| The same on an egress | 2.6 s | 9%, partly because the policer counts one header for each offloaded packet | 0 |
+| A policer at the mean rate of the media, in either direction | Never: the bucket passes every batch | | 0 |
+| A 40% drop of an egress with all UDP blocked | 0.68 s | 2.7% | 0 |
+
+## Startup and queues
+
+`startup.toml` for 30 s on `regional`, one run each. Times are p50/p99 in ms. The queue is the mean backlog of the relays' egress shapers, from about 480 readings. All rows pace an origin's connection at 1.1 times its relay's rate.
+
+| Pacer's burst | Routine rate | Steal | Queue, ms | Decision | Startup | Seek |
+|---|---|---|---|---|---|---|
+| 4 ms | 100% | 7% | 2.5 | 117/192 | 234/436 | 246/357 |
+| 2 ms | 100% | 4% | 1.8 | 106/182 | 219/411 | 239/375 |
+| 4 ms | 90% | 11% | 2.1 | 116/231 | 230/477 | 249/442 |
+| 2 ms (chosen) | 90% | 1% | 0.8 | 100/143 | 206/337 | 218/311 |
+| The same on a later build | | 0% | 1.0 | 97/159 | 205/501 | 211/383 |
+
+Pacing the origins' connections took the relays' workers from 0.94 to 0.49 cores, in runs with 7 and 31% steal, probably because the shapers no longer segment its packets.
+
+| Phase of the chosen row | p50 | Least | Cause of the rest |
+|---|---|---|---|
+| TCP and TLS | 47 | 40 | Queues |
+| The decision | 53 | 44: the access round trip, two on the backbone and the append | Queues |
+| The first TLS record, which exceeds the initial window | 30 | 20 | Queues, and 13% of redirected plays |
+| The first frame | 21 | 20 | |
+| The rest of the burst | 52 | 40 | The burst's 17 ms on the link |
+
+So the least time of this protocol is about 165 ms, and **slow start is what stands between it and 150 ms**. The origin's bytes are at the relay in time. Linux takes a larger initial window only from a route or a privileged program.
+
+## Remaining work
 
 ```sh
-wavelength simulate --measure-with-media --seed-count 500
-benchmarks/drop_matrix --measure-with-media --network regional [--simulate] PATTERN    # also fault_matrix
-SPDLOG_LEVEL=trace wavelength simulate ...    # or bench: a line for each slot of each link
+benchmarks/drop_matrix --network regional --jobs 4 _profile_    # also rural, and fault_matrix
+benchmarks/drop_matrix --network regional --jobs 3 steady_profile    # ten minutes without a drop
 ```
 
-1. **False egress limits when the host withholds CPU time.** An egress counts acknowledgements, which a late viewer or delay line holds back. It is unknown whether the shaper slowed too.
-   Compare a trace with the shaper's counters. Counting bytes as they leave the host's queue, or requiring a growing backlog of unsent bytes, would tell the two apart.
-   After a real drop, an egress limit is also 2 to 4% too high, which can exceed the slack. Check the estimates of selective acknowledgements and of short segments in `TrafficMeter`.
-2. **Overlapping undeclared links** miss P3's second. The timestamps of a link behind a full one are often discarded, so its measurement restarts. The simulated links work in parallel and
-   without a bound, so a path's delivered rate is not physical there; tune this on real processes. A site's uplink can also get a limit that belongs to a wider link, until its tests pass.
-3. **`measured` of a shared link dips** by up to a third where slow relays' queues look like its own (seed 125 of build C: below the reservations for 2.4 s). Use the mean queue of a window, or bytes both sent and acknowledged.
-4. **Seed 367** of build C overbooked, because an origin's link kept its old rate for a second after the drop. Probably the model's queued transfers keep their end times. Then run 50,000 seeds.
-5. **Late delivery has no successor.** An origin without CPU time, or a bottleneck towards single relays, only lowers `measured`, and sheds no load. Only the paths from one site to one region
-   are inferred. `AFullSharedLinkDoesNotHideAnOriginWithoutCpuTime` states what must hold.
-6. **Loss is no signal yet**, so a policer or a queue under about 15 ms on a shared link only lowers `measured`. A route that grows by over 30 ms on all paths of a link can look like a drop,
-   and a queue that stands for 10 s becomes the baseline. If UDP is blocked, no drop gets a limit, and nothing reports that.
-7. **Startup** misses 150/300 ms. Origins do not yet pace a connection at its relay's rate (`SO_MAX_PACING_RATE`), and ingress queues average 5 ms on full links of 200 Mb/s.
-8. **CPU time** is about 1.7% of a core for each node's `capacity` thread, and was not profiled. Suspects are the wakeups, the readings of `TCP_INFO`, and the report to `DataNode` in every slot.
-9. **Shards** have their own cycles, so their batches do not add up on shared links. Two shards pass the simulated drops; five were not run.
-10. Run both matrices whole, and the full size. Then make it the default: open `probe_port` for UDP in the deployment guide and the changelog, add the datagrams to `security.md`, and delete the
-    probes' estimators, `capacity/paths/` except the layout and the grid, `DelayProbe`, `PathProbeRunner`, `DeliveryMeter`, the coordinator, both old monitors and `path.proto`.
+1. Run both matrices whole on an idle machine.
+2. Slow start: let the package set `initcwnd 40`, or grow the window with filler while the relay waits for the decision, which gains one round trip.
+3. A limit that is 3 to 5% too high is never corrected, because a measurement of 500 ms cannot show so small a drop.
+4. The `capacity` thread takes about 2% of a core in every node, half of it in the kernel, for 50 wakeups and 100 datagrams a second. No function has over 4% of that, so only fewer slots would lower it.
+5. A policer with a large bucket passes proofs, and a shared link has no loss signal. A route that grows by over 20 ms on all paths can look like a drop.
