@@ -174,7 +174,7 @@ if that arrives in addition, the link is no bottleneck. Without timestamps, a cy
 | 2 ms (chosen) | 90% | 1% | 0.8 | 100/143 | 206/337 | 218/311 |
 | The same on a later build | | 0% | 1.0 | 97/159 | 205/501 | 211/383 |
 
-Pacing the origins' connections took the relays' workers from 0.94 to 0.49 cores, in runs with 7 and 31% steal, probably because the shapers no longer segment its packets.
+The relays' workers took 0.94 cores without the origins' pacing and 0.49 with it, at 7 and 31% steal, but also 0.40 without it at 46%. So its own gain is not established.
 
 | Phase of the chosen row | p50 | Least | Cause of the rest |
 |---|---|---|---|
