@@ -10,6 +10,10 @@ constexpr Duration kMaxFailoverProbeWait = 150ms;
 // Of the logged load. A lower measurement follows an outage of the probes, or precedes a new limit.
 constexpr double kMinRestrictedFraction = 0.9;
 
+bool IsFull(LedgerResource& resource) {
+  return resource.FindPeakLoad() + resource.budget.held > resource.budget.GetAvailableRate();
+}
+
 }  // namespace
 
 bool LoggedLoad::CheckFullResources(StreamId id, auto fits) {
@@ -19,19 +23,21 @@ bool LoggedLoad::CheckFullResources(StreamId id, auto fits) {
   const bool restarts_clock =
       is_pending && next.clock_origin != change->second.confirmed.clock_origin;
   if (restarts_clock && !FitsBurstLimits(ledger_, next)) return false;
+  const StreamLoad* next_load = nullptr;
+  ClaimList former_claims;
+  StreamLoad former_load;
   return std::ranges::all_of(ledger_.ListPrimaryClaims(next), [&](const Claim& claim) {
     LedgerResource& resource = *claim.resource;
-    const ResourceBudget& budget = resource.budget;
-    if (resource.FindPeakLoad() + budget.held <= budget.GetAvailableRate()) return true;
-    const ClaimList former_claims =
-        is_pending ? ledger_.ListClaims(change->second.confirmed) : ClaimList();
-    StreamLoad former_load;
-    if (!former_claims.empty())
-      former_load.Compute(change->second.confirmed, ledger_.scale(), ledger_.now());
+    if (!IsFull(resource)) return true;
+    if (next_load == nullptr) {
+      next_load = &streams_.GetLoad(streams_.Get(id));
+      if (is_pending) former_claims = ledger_.ListClaims(change->second.confirmed);
+      if (!former_claims.empty())
+        former_load.Compute(change->second.confirmed, ledger_.scale(), ledger_.now());
+    }
     const SlotLoad& former = *FindClaimedLoad(former_claims, &former_load, resource).primary;
     const bool is_shedding = is_pending && change->second.is_shedding && former.floor() > 0;
-    return fits(resource, streams_.GetLoad(streams_.Get(id)).GetPrimary(claim.load), former,
-                is_shedding);
+    return fits(resource, next_load->GetPrimary(claim.load), former, is_shedding);
   });
 }
 
@@ -66,10 +72,8 @@ bool LoggedLoad::TryAddChange(StreamId id) {
     return false;
   };
   if (!CheckFullResources(id, fits)) return false;
-  for (auto& [resource, load] : loads_) {
-    AddPrimaryLoad(streams_.pending_changes().at(id).confirmed, *resource, -1, load);
-    AddPrimaryLoad(streams_.Get(id).reservation, *resource, 1, load);
-  }
+  AddPrimaryLoad(streams_.pending_changes().at(id).confirmed, -1, loads_);
+  AddPrimaryLoad(streams_.Get(id).reservation, 1, loads_);
   streams_.RecordLoggedChange(id);
   return true;
 }
@@ -104,25 +108,44 @@ LoadUnits LoggedLoad::FindMaxLoad(LedgerResource& resource) {
   return std::max(budget.measured, FindPeakLoad(resource));
 }
 
-ResourceLedger& LoggedLoad::GetLoad(LedgerResource& resource) {
-  const auto [entry, is_new] = loads_.try_emplace(&resource);
-  if (!is_new) return entry->second;
-  entry->second.CopyReservedLoad(resource.GetLoad());
-  for (const auto& [id, change] : streams_.pending_changes()) {
-    if (change.is_logged) continue;
-    AddPrimaryLoad(streams_.Get(id).reservation, resource, -1, entry->second);
-    AddPrimaryLoad(change.confirmed, resource, 1, entry->second);
+void LoggedLoad::PrepareChanges(std::span<const StreamId> ids) {
+  Loads loads;
+  for (const StreamId id : ids) {
+    for (const Claim& claim : ledger_.ListPrimaryClaims(streams_.Get(id).reservation)) {
+      LedgerResource& resource = *claim.resource;
+      if (loads.contains(&resource) || loads_.contains(&resource) || !IsFull(resource)) continue;
+      loads[&resource].CopyReservedLoad(resource.GetLoad());
+    }
   }
-  return entry->second;
+  if (!loads.empty()) AddLoads(std::move(loads));
 }
 
-void LoggedLoad::AddPrimaryLoad(const Reservation& reservation, const LedgerResource& resource,
-                                int sign, ResourceLedger& sum) {
+ResourceLedger& LoggedLoad::GetLoad(LedgerResource& resource) {
+  if (!loads_.contains(&resource)) {
+    Loads loads;
+    loads[&resource].CopyReservedLoad(resource.GetLoad());
+    AddLoads(std::move(loads));
+  }
+  return loads_.at(&resource);
+}
+
+void LoggedLoad::AddLoads(Loads loads) {
+  for (const auto& [id, change] : streams_.pending_changes()) {
+    if (change.is_logged) continue;
+    AddPrimaryLoad(streams_.Get(id).reservation, -1, loads);
+    AddPrimaryLoad(change.confirmed, 1, loads);
+  }
+  loads_.merge(loads);
+}
+
+void LoggedLoad::AddPrimaryLoad(const Reservation& reservation, int sign, Loads& loads) {
+  bool is_computed = false;
   for (const Claim& claim : ledger_.ListPrimaryClaims(reservation)) {
-    if (claim.resource != &resource) continue;
-    StreamLoad load;
-    load.Compute(reservation, ledger_.scale(), ledger_.now());
-    sum.AddLoad(load.GetPrimary(claim.load), sign);
+    const auto sum = loads.find(claim.resource);
+    if (sum == loads.end()) continue;
+    if (!std::exchange(is_computed, true))
+      scratch_load_.Compute(reservation, ledger_.scale(), ledger_.now());
+    sum->second.AddLoad(scratch_load_.GetPrimary(claim.load), sign);
   }
 }
 

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <map>
+#include <span>
 
 #include "admission/stream_table.h"
 
@@ -21,6 +22,8 @@ class LoggedLoad {
   }
   // Without the holds the test is a necessary one: the change fits once all others are logged.
   bool FitsPendingLoad(StreamId id, bool includes_holds);
+  // Computes the loads that TryAddChange needs for `ids` in one pass over the pending changes.
+  void PrepareChanges(std::span<const StreamId> ids);
   // If the change fits, counts it as logged. Otherwise asks for probes of what is unmeasured, and
   // has other streams make room for a failover that probes have not helped.
   bool TryAddChange(StreamId id);
@@ -29,6 +32,8 @@ class LoggedLoad {
   LoadUnits FindMaxLoad(LedgerResource& resource);
 
  private:
+  using Loads = std::map<const LedgerResource*, ResourceLedger>;
+
   void RequestProbe(const LedgerResource& resource, const SlotLoad& load);
   bool IsOverdueFailover(StreamId id) const;
   // Such a change must share a log batch with the failover. A measured rate that only covers the
@@ -38,12 +43,14 @@ class LoggedLoad {
   // capacity.
   bool CheckFullResources(StreamId id, auto fits);
   ResourceLedger& GetLoad(LedgerResource& resource);
-  void AddPrimaryLoad(const Reservation& reservation, const LedgerResource& resource, int sign,
-                      ResourceLedger& sum);
+  // Moves `loads`, which are copies of the ledger's, to loads_, without the unlogged changes.
+  void AddLoads(Loads loads);
+  void AddPrimaryLoad(const Reservation& reservation, int sign, Loads& loads);
 
   Ledger& ledger_;
   StreamTable& streams_;
-  std::map<const LedgerResource*, ResourceLedger> loads_;
+  Loads loads_;
+  StreamLoad scratch_load_;
 };
 
 }  // namespace wavelength

@@ -494,6 +494,7 @@ bool Planner::FitsAfterPendingChanges(StreamId id, LedgerTime now) {
 std::vector<StreamId> Planner::SelectChangesToLog(std::span<const StreamId> ids, LedgerTime now) {
   Components& state = components_->AdvanceTo(now);
   LoggedLoad load(state.ledger, state.streams);
+  load.PrepareChanges(ids);
   std::vector<StreamId> selected_ids;
   std::vector<StreamId> skipped_ids;
   for (const StreamId id : ids) (load.TryAddChange(id) ? selected_ids : skipped_ids).push_back(id);

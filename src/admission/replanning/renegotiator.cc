@@ -23,6 +23,9 @@ constexpr size_t kMaxBatchSize = 512;
 // Of all links' batches together. The leader appends nothing while it plans them, so this takes a
 // fifth of the 600 ms after which its standby would take over.
 constexpr size_t kMaxSelectedCount = 1024;
+// A larger round outlasts kMaxOvercommitmentDuration. Its moves would exceed what the other links
+// can prove meanwhile, and the leader would check each of them again until it is aborted.
+constexpr size_t kMaxTimelyRoundSize = 8 * kMaxSelectedCount;
 // If batches are slow, for example because relays are distant, they then grow to that size.
 constexpr Duration kMaxRoundDuration = 600ms;
 
@@ -130,6 +133,7 @@ Renegotiator::Round Renegotiator::StartRound(ResourceId link,
   round.awaits_idle_clearing = candidates.empty();
   round.video_fraction = video_rate / Rate(ledger_.scale().ConvertToAmount(peak_load));
   round.remaining_ids = SelectCandidates(ledger_, random_, link, candidates);
+  if (round.remaining_ids.size() > kMaxTimelyRoundSize) round.facts |= situation::kOverdue;
   return round;
 }
 

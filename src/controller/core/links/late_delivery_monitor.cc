@@ -221,8 +221,10 @@ void LateDeliveryMonitor::LimitUnprovenOrigins() {
     const Rate load =
         context_.planner.GetPeakLoad({origin, ResourceKind::kEgress}, context_.ledger_time());
     const Rate limit = load.ScaleBy(ComputeProvenFraction(origin) * kUsableGoodputFraction);
-    if (const auto index = AddLink(origin, ListPeers(origin), limit))
+    if (const auto index = AddLink(origin, ListPeers(origin), limit)) {
       unproven_links_[origin] = *index;
+      break;  // See RunTimers.
+    }
   }
   for (const auto& [origin, index] : unproven_links_) {
     if (table_[index].drop_time < context_.ledger_time() - kDropBacklogTime &&
