@@ -37,7 +37,7 @@ That took 1.1 to 1.5 s for an origin without CPU time (seeds 433 and 30007497), 
 | Treat a backlog of its sockets as a queue | Only the simulation's model of such an origin has that sign |
 | Act on any `measured` below the reservations | After a pause it is near 0, and a full link's dips by 1%. Both are excluded |
 
-With 3,900 streams on eight origins and up to 70% steal, that rule never applied: the simulated reports were the same with and without it.
+A first guard compared the proof with the mean media, and so limited an origin without media to 1 kb/s in two unit tests. With 3,900 streams on eight origins and up to 70% steal, that rule never applied: the simulated reports were the same with and without it.
 
 ## Shards
 
@@ -66,9 +66,6 @@ still work in parallel, so a deep drop of one can give another a limit that is f
 
 `measured` of a shared link no longer dipped below the reservations for 2 s in any seed, so the proofs were left as they are.
 
-## Cost
-
-RESULTS
 
 ## Next
 

@@ -125,17 +125,22 @@ TEST_F(SharedLinkTest, ARelayThatCannotProveItsDemandExplainsItsLatePaths) {
 TEST_F(SharedLinkTest, AnOriginThatCannotProveItsReservationsIsLimitedUntilItCan) {
   shard_.RunFor(4s);
   for (StreamId id = 1; id <= 6; ++id) ASSERT_FALSE(shard_.ExecuteCall(MakePlayCall(id)).problem);
-  Rate measured = 1_Mbps;
-  Rate used = 5_Mbps;
+  shard_.RunFor(2s);
+  const Rate demand(shard_.GetNode("origin-0").commands.back().egress_demand_bps());
+  Rate measured = demand / 100;
   shard_.GetNode("origin-0").amend_acknowledgement = [&](auto&, pb::NodeMessage& message) {
     message.mutable_capacity()->mutable_egress()->set_measured_bps(measured.count());
-    message.mutable_capacity()->mutable_egress()->set_used_bps(used.count());
+    message.mutable_capacity()->mutable_egress()->set_used_bps(measured.count());
   };
   shard_.RunFor(500ms);
   EXPECT_EQ(GetLoggedLimit(kAllPathsOfOrigin), 0) << "the origin has only been stopped";
-  used = 1_Mbps;
-  shard_.RunFor(500ms);
-  EXPECT_NEAR(GetLoggedLimit(kAllPathsOfOrigin), kUsableGoodputFraction, 0.01);
+  // The demand includes the spare for the other origin's streams.
+  while (GetLoggedLimit(kAllPathsOfOrigin) == 0 && measured < demand) {
+    measured += demand / 10;
+    shard_.RunFor(500ms);
+  }
+  EXPECT_NEAR(GetLoggedLimit(kAllPathsOfOrigin), kUsableGoodputFraction * (measured / 1_Mbps),
+              0.01);
   EXPECT_EQ(GetLoggedLimit("origin-0"), 10'000);
   measured = 1_Gbps;
   shard_.RunFor(4s);

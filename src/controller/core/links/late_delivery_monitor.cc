@@ -22,8 +22,9 @@ constexpr double kMinProvenFraction = 0.9;
 // An origin that has been stopped proves its rate again within one window and a report. A proof's
 // lifetime and this time leave the rest of P3's second to the log.
 constexpr Duration kMinShortfallDuration = 5 * kSlotTime;
-// The mean media of the last second exceeds an origin's rate by less after a loss of 40%.
-constexpr double kMinProofOfUsedFraction = 0.75;
+// Of an origin's reservations. A lower proof is that of an origin which has just been stopped or
+// started, or else its paths are late within a second.
+constexpr double kMinShortfallFraction = 0.5;
 // Times byte_scale. A step that admits no further stream tests nothing.
 constexpr Rate kMinLimitStep = 2_Mbps;
 // Each link adds a resource to the ledger of its streams.
@@ -196,11 +197,13 @@ double LateDeliveryMonitor::ComputeProvenFraction(NodeIndex origin) const {
 bool LateDeliveryMonitor::HasProofShortfall(NodeIndex origin) const {
   const pb::LinkCapacity egress = sessions_.GetReportedCapacity(origin).egress();
   const Rate measured(egress.measured_bps());
-  // A proof far below the mean media is that of an origin which has just been stopped or started.
-  return measured > Rate(egress.used_bps()).ScaleBy(kMinProofOfUsedFraction) &&
-         measured < Rate(egress.limit_bps()).ScaleBy(kMinFullFraction) &&
-         Duration(egress.queue_delay_us()) < kMinQueueDelay &&
-         sessions_.HasCurrentCapacity(origin) && ComputeProvenFraction(origin) < 1;
+  if (measured >= Rate(egress.limit_bps()).ScaleBy(kMinFullFraction) || egress.used_bps() == 0 ||
+      Duration(egress.queue_delay_us()) >= kMinQueueDelay ||
+      !sessions_.HasCurrentCapacity(origin)) {
+    return false;
+  }
+  const double fraction = ComputeProvenFraction(origin);
+  return fraction >= kMinShortfallFraction && fraction < 1;
 }
 
 void LateDeliveryMonitor::LimitUnprovenOrigins() {
