@@ -44,16 +44,17 @@ Each new plan drops the unsent scenes and finds its own. The lowest rendition is
 | Episode, 60,000 plays, its first 90 s | 32% | 0.5% | | 97.1% |
 | Episode, a tenth, to its end | | 0 | 0 | |
 | Film, a tenth, its first hour | 51% | 0 | 117, of 8,000 viewers | 93.9% at 210 s; over 99% from 420 s on |
+| Film, 80,000 plays, to its end | 51%, in a tenth | 0 | 1,564 | 100% in each of the samples, which are 10 minutes apart and so miss the first minutes |
 
 The film misses 97% from 90 to 360 s, before its first demanding scene and with 40% of the egress free. We infer that those viewers have sought to positions whose top window is not ready.
 
 `tests/simulation/scenarios/scene_downgrades.toml` has an audience that stays together: a third of it plays the scene lower. It had no violation in 20 runs on `regional`: plain, without a cache, with
-frequent seeks and pauses, with a relay's failure or a 40% drop before, at and in the scene, and without any controller throughout the scene.
+frequent seeks and pauses, with a relay's failure or a 40% drop before, at and in the scene, and without any controller throughout the scene. Neither had 72 further runs on `regional` and `rural`, with relay buffers of 900 MiB,
+stock players or HLS players. In one `bench` run on `regional` at `byte_scale` 1/16, 106 of its 190 viewers were in the lowest rendition at once, and 40 later replaced their streams, with no refusal, stall or violation.
 
 The first version took ten times the planning time, because each splice compared the whole prefix with its window. Stopping at the time from which the window cannot be overtaken left twice the time of the run that refused 31%.
 
 ## Open
 
-- No run on real processes has played a scene downgrade, and none has used an HLS player.
 - A release whose first 30 s do not fit is still refused.
 - An intermediate rendition would often fit, if relays cached it.

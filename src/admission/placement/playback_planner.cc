@@ -30,12 +30,15 @@ bool AwaitsFill(const CacheIndex& cache, const PlannedStream& stream,
 // For this long, a seek waits for its varying floor to fit after a drop, and then only to fit the
 // link. A client gives up after two minutes.
 constexpr Duration kMaxFloorWait = 90s;
+// A waiting client calls at least every 3 s, and its startup follows.
+constexpr Duration kMaxPollDelay = 4s;
 
-// The time from which the floors on `link` leave room for the peak of the stream's floor.
+// The longest wait of a seek whose varying floor does not fit `link`.
 Duration EstimateFloorDelay(Ledger& ledger, const PlannedStream& stream, ResourceId link) {
   LedgerResource& resource = ledger.GetResource(link);
   const LoadUnits floor = ledger.scale().ConvertLoad(stream.GetFloor().count());
-  return std::max(kMaxFloorWait, resource.GetLoad().FindFloorDelay(resource.budget.limit - floor));
+  return std::max(kMaxFloorWait, resource.GetLoad().FindFloorDelay(resource.budget.limit - floor)) +
+         kMaxPollDelay;
 }
 
 bool CanSeekWait(const Reservation& former, pb::ChangeCause cause, LedgerTime now) {
