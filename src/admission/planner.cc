@@ -23,10 +23,6 @@ constexpr Duration kMinRetryAfter = 1s;
 // Longer than the interval at which a waiting play is retried.
 constexpr Duration kSpareRequestLifetime = 100ms;
 
-// Thousands of viewers can wait for windows, and each search tries every plan option. So a search
-// is repeated after a quarter of the wait so far, and at least this often.
-constexpr Duration kMaxWindowViewerBackoff = 5s;
-
 // Leaves `renditions` unset.
 PlannedStream MakeStream(Ledger& ledger, StreamId id, std::shared_ptr<const PlacedTitle> title,
                          const pb::StreamRequest& request) {
@@ -118,6 +114,25 @@ struct Planner::Components {
   void CountReservation(const PlannedStream& stream, int sign) {
     queue.CountReservation(stream, sign);
     window_policy.CountReservation(stream, sign);
+  }
+
+  // For a stream that has found no source outside its window.
+  void RecordWindowRefusal(const PlannedStream& stream, ResourceId link) {
+    StreamTableEntry& entry = streams.GetEntry(stream.id);
+    const LedgerTime now = ledger.now();
+    const Duration wait = ComputeWindowWait(entry, now);
+    entry.window_refusal_times = {now - wait, now};
+    entry.next_resume_time = now + std::min(wait / 4, kMaxWindowViewerBackoff);
+    entry.awaited_link = link;
+  }
+
+  // The refusal of a call that repeats such a search too soon, if it does.
+  std::optional<Refusal> RepeatWindowRefusal(const PlannedStream& stream) {
+    const StreamTableEntry& entry = streams.GetEntry(stream.id);
+    if (ledger.now() >= entry.next_resume_time) return std::nullopt;
+    AwaitRendition(ledger, stream, stream.renditions.lowest, entry.awaited_link,
+                   WaiterKind::kWindowViewer);
+    return MakeRefusal({RefusalReason::kNoCapacity, entry.awaited_link});
   }
 
   // Returns false if `stream` would not fit even with that spare.
@@ -303,12 +318,14 @@ PlanOutcome Planner::SeekStream(StreamId id, Duration position, LedgerTime now) 
   Components& state = components_->AdvanceTo(now);
   const PlannedStream& stream = state.streams.Get(id);
   if (auto refusal = CheckPosition(*stream.title->title, position)) return *refusal;
+  if (auto refusal = state.RepeatWindowRefusal(stream)) return *refusal;
   const auto outcome = state.playback.PlanSeek(stream, position);
   const auto* shortage = std::get_if<Shortage>(&outcome);
   if (shortage == nullptr) return std::get<StreamChange>(outcome);
   if (ReadsWindow(stream.reservation) && shortage->resource && !shortage->exceeds_empty_resource) {
     AwaitRendition(state.ledger, stream, stream.renditions.lowest, *shortage->resource,
                    WaiterKind::kWindowViewer);
+    state.RecordWindowRefusal(stream, *shortage->resource);
   }
   return MakeRefusal(*shortage);
 }
@@ -328,11 +345,9 @@ PlanOutcome Planner::ContinueStream(const StreamProgress& progress,
                                          progress.acknowledged_offset.count(), end_offset.count()),
                    .stream_size = end_offset};
   }
-  if (const StreamTableEntry& entry = state.streams.GetEntry(stream.id);
-      now < entry.next_resume_time) {
-    AwaitRendition(state.ledger, stream, stream.renditions.lowest, entry.awaited_link,
-                   WaiterKind::kWindowViewer);
-    return MakeRefusal({RefusalReason::kNoCapacity, entry.awaited_link});
+  // A playing stream whose seek was refused can still reconnect.
+  if (auto refusal = stream.reservation.send ? std::nullopt : state.RepeatWindowRefusal(stream)) {
+    return *refusal;
   }
   // Resumes would take all of a recovered link, so they wait for the next maintenance of the fills.
   if (stream.reservation.state == pb::STREAM_SUSPENDED) {
@@ -362,12 +377,7 @@ PlanOutcome Planner::ContinueStream(const StreamProgress& progress,
   // The viewer will ask again.
   if (const auto kind = ClassifyRefusedViewer(stream.reservation, *shortage)) {
     AwaitRendition(state.ledger, stream, stream.renditions.lowest, *shortage->resource, *kind);
-    if (kind == WaiterKind::kWindowViewer) {
-      StreamTableEntry& entry = state.streams.GetEntry(stream.id);
-      entry.next_resume_time =
-          now + std::min((now - stream.reservation.planned_at) / 4, kMaxWindowViewerBackoff);
-      entry.awaited_link = *shortage->resource;
-    }
+    if (kind == WaiterKind::kWindowViewer) state.RecordWindowRefusal(stream, *shortage->resource);
   }
   return MakeRefusal(*shortage);
 }

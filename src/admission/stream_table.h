@@ -37,7 +37,9 @@ struct StreamTableEntry {
   LedgerTime next_absorption_time{};
   LedgerTime next_relay_move_time{};
   LedgerTime next_scene_upgrade_time = LedgerTime::max();  // The maximum without scene downgrades.
-  // Of a paused stream that has left its window: until then, its resumes are refused for that link.
+  // Of a stream that has found no source outside its window: the first and the last refusal.
+  std::optional<std::pair<LedgerTime, LedgerTime>> window_refusal_times;
+  // Until then, its seeks and resumes are refused for that link without a search.
   LedgerTime next_resume_time{};
   ResourceId awaited_link;
   std::optional<LedgerTime> upgrade_failure_time;  // For lack of that link; see UpgradeWaiters.

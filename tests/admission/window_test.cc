@@ -205,6 +205,28 @@ TEST_F(SmallWindowTest, ASeekThatNoLinkCanCarryIsRefusedAndLeavesTheStreamPlayin
   EXPECT_THAT(network.FindStreamsInState(pb::STREAM_SUSPENDED), testing::IsEmpty());
 }
 
+TEST_F(SmallWindowTest, ARepeatedSeekExceedsTheFloorLimitRatherThanWaitForMinutes) {
+  PlayRelease(1000, 10ms);
+  const auto try_seek = [&](StreamId id) {
+    const Duration position = 100s + id % 100 * 20s;
+    return !GetRefusalReason(
+        network.ConfirmOutcome(network.planner.SeekStream(id, position, network.now)));
+  };
+  std::vector<StreamId> waiting_ids;
+  for (const StreamId id : FindViewers()) {
+    if (waiting_ids.size() < 50 && !try_seek(id)) waiting_ids.push_back(id);
+  }
+  ASSERT_EQ(waiting_ids.size(), 50);
+  for (int poll_index = 0; poll_index < 40; ++poll_index) {
+    network.RunFor(500ms);
+    std::erase_if(waiting_ids, try_seek);
+  }
+  EXPECT_THAT(waiting_ids, testing::IsEmpty());
+  network.RunFor(2s);
+  EXPECT_THAT(network.FindStreamsInState(pb::STREAM_SUSPENDED), testing::IsEmpty());
+  CheckWindows();
+}
+
 TEST_F(WindowTest, ViewersOfAFailedRelayContinueFromTheWindowsOfTheirBackups) {
   PlayRelease(400, 25ms);
   const NodeIndex relay = network.GetRelay(0);

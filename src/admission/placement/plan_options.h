@@ -39,8 +39,9 @@ enum : Situation {
 
   kExceedsMaxRate = 1 << 19,  // As kNoSchedule, for a protected failover with a max_rate_bps.
 
-  // A start at a position that the stream's window does not supply. It has a floor on no source.
+  // A start in a title that has windows, at a position that the stream's own does not supply.
   kLeavesWindow = 1 << 30,
+  kKeepsFloorLimit = 1 << 29,  // It may wait for a new window rather than take the drop's margin.
 };
 }  // namespace situation
 

@@ -1,5 +1,6 @@
 #include "admission/placement/playback_planner.h"
 
+#include "admission/cache/window_acceleration.h"
 #include "admission/placement/candidates.h"
 #include "admission/placement/region_choice.h"
 
@@ -50,7 +51,9 @@ bool CanSeekWait(const Reservation& former, pb::ChangeCause cause, LedgerTime no
 bool LeavesWindow(const CacheIndex& cache, const PlannedStream& stream,
                   const PlaybackPosition& position, LedgerTime now) {
   const Reservation& former = stream.reservation;
-  if (!ReadsWindow(former)) return false;
+  // Earlier seeks out of the windows can have filled the origin, where a startup at the floor rate
+  // would take minutes.
+  if (!ReadsWindow(former)) return former.uses_origin() && cache.HasWindows(stream.title_version());
   const Reservation start = DraftStopped(stream, pb::STREAM_PAUSED, position);
   return !IsInCohort(stream, start, former.cohort, now) ||
          cache.FindCohortFill(stream, start, former.path.relay) == nullptr ||
@@ -109,7 +112,7 @@ class OptionSearch {
       // A cheaper plan is better than a stall during a probe.
       rules.needs_measurement = ((facts & kInterrupted) != 0 || !can_await_probe) &&
                                 option.priority < Priority::kCritical;
-      rules.keeps_floor_limit = (facts & (kLeavesWindow | kInterrupted)) == kLeavesWindow;
+      rules.keeps_floor_limit = (facts & (kKeepsFloorLimit | kInterrupted)) == kKeepsFloorLimit;
       const PlacementFailure failure = TryOption(option, rules);
       if (!failure) {
         // shortage_ is then what has refused the higher rendition.
@@ -238,6 +241,11 @@ class OptionSearch {
 
 }  // namespace
 
+Duration ComputeWindowWait(const StreamTableEntry& entry, LedgerTime now) {
+  const auto& times = entry.window_refusal_times;
+  return times && now <= times->second + 2 * kMaxWindowViewerBackoff ? now - times->first : 0us;
+}
+
 PlanResult PlaybackPlanner::PlanFailover(const PlannedStream& stream, PlaybackPosition& position,
                                          pb::ChangeCause cause,
                                          std::optional<NodeIndex> avoided_node, Situation facts) {
@@ -300,6 +308,10 @@ PlanResult PlaybackPlanner::PlanContinuation(const PlannedStream& stream,
       former.send && position.offset > 0_B && ledger_.now() >= former.GetStartupEndTime();
   if (!is_playing && LeavesWindow(streams_.cache(), stream, position, ledger_.now())) {
     facts |= kLeavesWindow;
+    // A window that is on its way has passed half of its cohort by then.
+    if (ComputeWindowWait(streams_.GetEntry(stream.id), ledger_.now()) < kWindowCatchUpTime / 2) {
+      facts |= kKeepsFloorLimit;
+    }
   }
   if (former.has_path() && !position.is_connected &&
       (relay == avoided_node || !ledger_.topology().IsUp(relay))) {

@@ -6,6 +6,13 @@ namespace wavelength {
 
 using PlanResult = std::variant<StreamChange, Shortage>;
 
+// Thousands of viewers can wait for windows, and each search tries every plan option. So a search
+// is repeated after a quarter of the wait so far, and at least this often.
+inline constexpr Duration kMaxWindowViewerBackoff = 5s;
+
+// For how long the stream's viewer has repeated a call that finds no source outside its window.
+Duration ComputeWindowWait(const StreamTableEntry& entry, LedgerTime now);
+
 // Takes the first plan option that fits a stream, as a pending change.
 class PlaybackPlanner {
  public:

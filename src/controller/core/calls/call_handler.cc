@@ -636,8 +636,11 @@ void CallHandler::HandleRefusal(CallId id, const Refusal& refusal) {
       problem.reason >= ProblemReason::kNoCapacity) {
     problem.reason = ProblemReason::kSuspended;
   }
-  // A paused stream lacks capacity only while a seek waits for a cache fill. Its client must poll.
-  if (entry && entry->state == pb::STREAM_PAUSED && refusal.resource) {
+  // A paused stream or a seek lacks capacity only at a position that its cache does not hold. Its
+  // client must poll.
+  const bool is_full_seek =
+      open->call.kind == StreamCallKind::kSeek && refusal.reason == RefusalReason::kNoCapacity;
+  if (entry && (entry->state == pb::STREAM_PAUSED || is_full_seek) && refusal.resource) {
     problem.reason = ProblemReason::kSuspended;
   }
   if (!is_transient ||
