@@ -58,10 +58,12 @@ egress refused 32% of the second case and 51% of the fifth. A *tenth* has one re
 | 100,000 plays in 30 s beside 140,000 viewers: refused | 77% | 0, and all are at the top |
 | 80,000 plays of two hours at 6 Mb/s: refused | 99% | 0. Only 94 to 97% are at the top from 100 to 350 s, and all from 500 s on. The longest startup is 2.4 s |
 | 400,000 viewers and 10,000 plays a second: viewers at the top | 343,540 | 939,422, in 265 s of CPU time |
-| Three hours of films at 6 Mb/s: viewers at the top | 52,374 | 9,201 in a tenth, before the downgrades of scenes; the full size has no result |
+| Three hours of films at 6 Mb/s: viewers at the top | 52,374 | 9,370 in a tenth, of 9,665 viewers, with the relays' egress 89% reserved on average. The full size has no result |
 | `six_hour_evening.toml`: viewers; egress played | 20,036; 93.3% | 20,102; 93.6% |
 | Not tuned to: 4,900 plays of a film at 17 Mb/s with 32 and 64 MiB clients, 10 seeks and 6 long pauses an hour, 20 relays of 8 GiB | | 0.2% refused; 89% at the top at worst, and all after 9 minutes |
 | Not tuned to: two titles of 2.5 to 4 hours take 9,300 plays in 15 minutes, on 24 relays and six origins of 2 Gb/s | | 53% refused, and half of the viewers are below the top. By estimate, the caches hold a third of the cohorts |
+
+At 50% load, [nginx with a cache of the same size](../docs/compare-hls.md) carries a release as well, since its viewers request the same segments within a minute.
 
 The fifth case is limited by its origins. Two copies of the title in ten regions are 1,080 Gb, and fills may take about 9 Gb/s beside the release's own windows, because they count as floors.
 
@@ -71,6 +73,7 @@ Real processes on `regional`, with a relay kill and a 40% drop of another relay'
 |---|---|---|
 | `scenarios/film_release.toml` | 3,959 of 4,000; 473 at 0.3.0 without faults | 0 |
 | `scenarios/release_on_busy_origins.toml` | 5,373 of 7,130. Of the refusals, 1,636 were `no_cpu_time` and 121 `no_capacity`. `simulate` admits 7,026 | 0 |
+| The same with a third of the viewers and origins, and 6 relays | 2,237 of 2,353. All refusals came in the first 40 s, before nearly all of the release | 0 |
 | `benchmarks/ingested_release` | 599 of 600 | No stall or frame error. The checker does not know ingested titles, so the reservations were not checked |
 
 ## What each change gained
