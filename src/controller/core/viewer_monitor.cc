@@ -69,7 +69,7 @@ bool ViewerMonitor::RecordContact(StreamEntry& entry, Duration age) {
   const bool ends_logged_silence = RestartSilence(entry, time, kLogDelayAfterCall);
   entry.last_contact_time = std::max(entry.last_contact_time, time);
   entry.last_call_time = context_.now;
-  ScheduleCheck(entry, GetSilenceLogTime(entry));
+  ScheduleCheck(entry, GetCheckTime(entry));
   return ends_logged_silence;
 }
 
