@@ -53,7 +53,11 @@ queued play before both.
 | Real, 14 nodes, 50 plays a second for 30 s | 1; 5 | 1,484; 1,484 | 0; 0 | 119/184; 128/408 |
 
 In the second row no shared link had a limit or even a suspicion, and with one shard the backbone's `measured` was 1.0 to 2.0 times its demand plus headroom. In the last, ten controllers shared the five cores, and nearly all slow
-starts were in the last 8 s. Cells were not needed.
+starts were in the last 8 s. Cells were not needed for links with room.
+
+A gap remains on origins that fill within seconds. With four origins of 1 Gb/s, 150 plays a second and `--max-steal 0.5`, five shards queued 4, 6, 22, 0, 0 and 0 of about 870 plays in six seeds, and one shard none.
+A shard's share of the busiest origin had fallen to 7% just before its plays needed it. The unit test of five shards first had those origins by an oversight, and failed with 4 queued plays once other changes had
+shifted its history. It now has the links of 10 Gb/s that it was meant to have, on which six of six seeds queue nothing.
 
 ## Padding for dead relays
 
@@ -67,8 +71,21 @@ still work in parallel, so a deep drop of one can give another a limit that is f
 `measured` of a shared link no longer dipped below the reservations for 2 s in any seed, so the proofs were left as they are.
 
 
+## Seeds and cost
+
+The nine seeds that failed in 0.3.0 pass, but each has another history now. Of 4,000 new seeds on three successive builds, 1548, 2425 and 2469 failed. A further sweep found 100986 and 101045. 1548 and 101045 were parked
+for two retentions, because a call did not reschedule the stream's check. 100986 overbooks: the queue of a relay's ingress drained during the proof of a shared link, and origins report only the delay that relays do not explain.
+
+The simulated drop matrix (`profile`, seed 1, without `full_size` and `steady`) met every target in 103 of 104 cases on `regional`, and in 90 of 90 on `rural` without flapping. The miss is a quality removal of 1.48 with 512 KiB clients.
+
+A seed's profile is flat. Datagrams no longer flush their receiver, the event queue moves its entries, and nodes stop measuring while only parked streams remain. At `-O1`, 500 seeds took 427 s of CPU time before,
+405 s after the first two changes, and 273 to 344 s after the third, on a machine whose load varied.
+
+The measurement has about 5,100 lines, by a count that gives 6,700 for release 0.3.0 and 9,300 for both mechanisms together. The target of half is missed.
+
 ## Next
 
-1. The limit behind a second queue: date each path's bytes back by its delay before the fit.
+1. Report each path's whole delay too, and date its bytes back by it. That would keep a draining queue out of proofs (seed 100986), and steady the limit behind a second queue.
 2. A bottleneck towards one relay takes 3 to 11 s, and can be overbooked. The relay's timestamps from origins show its queue, but reach no leader.
 3. Links in series for the simulation.
+4. The shares of an origin that fills quickly.

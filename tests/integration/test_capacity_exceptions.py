@@ -76,6 +76,6 @@ def test_an_origin_without_cpu_time_is_detected_within_one_second():
 
 @pytest.mark.parametrize("seed", [
     4005231, 4010950, 8009274, 4023444, 4016004, 4034440, 20000258, 20020984, 731408923, 731423679,
-    731413651, 731428469, 731409735, 731401982, 731413022, 731430825, 731449080])
+    731413651, 731428469, 731409735, 731401982, 731413022, 731430825, 731449080, 101045])
 def test_a_failing_seed_of_the_last_sweep_keeps_every_promise(seed):
     assert run_wavelength("simulate", "--seed", seed, check=False).returncode == 0

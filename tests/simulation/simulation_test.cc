@@ -162,15 +162,23 @@ TEST(SimulationTest, TheLimitOfASharedLinkRisesAfterItsRecovery) {
   EXPECT_EQ(get_limit(16s), get_limit(6s));
 }
 
-TEST(SimulationTest, FiveShardsAdmitAGrowingDemandOnHostsThatLoseCpuTime) {
+TEST(SimulationTest, FiveShardsQueueNoPlayOnLinksWithRoomWhileHostsLoseCpuTime) {
   constexpr std::string_view kScenario = R"(
       duration_s = 6
       byte_scale = 0.0625
       network = {backbone_rtt_ms = 10, access_rtt_ms = 20}
       catalog = {title_count = 12, duration_s = [300, 600], mean_rate = "1.3 Mb/s"}
-      topology = {origin_count = 4, relay_count = 10, region_count = 5, site_count = 2, shard_count = 5}
       admission = {max_cache_fraction = 0}
-      load = {plays_per_second = 150})";
+      load = {plays_per_second = 150}
+      [topology]
+      origin_count = 4
+      relay_count = 10
+      region_count = 5
+      site_count = 2
+      shard_count = 5
+      origin_link = "10 Gb/s"
+      relay_ingress = "2 Gb/s"
+      relay_egress = "2.5 Gb/s")";
   SimulationPlan plan{ParseScenario(kScenario, {}).value()};
   plan.max_steal_fraction = 0.5;
   const SimulationResult result = RunSimulation(plan).value();
