@@ -111,6 +111,9 @@ constexpr auto kPlanOptions = std::to_array<PlanOption>({
    .renditions = kLowest, .schedules = kAboveFloor},
   {.name = "next_keyframe", .when = kAnyDrop, .unless = kFloorsExhausted, .renditions = kLowest,
    .schedules = kDeferredAtFloor},
+  // Such a stream has no constant floor to lose, so it need not wait for the final round.
+  {.name = "less_prefetch", .when = kDrop, .unless = kFloorsExhausted, .renditions = kLowest,
+   .schedules = kFloorless, .harm = Harm::kPlayback, .needs_varying_floor = true},
   {.name = "move_into_spare", .when = kFinalRound, .action = kMove, .harm = Harm::kBackupCapacity},
   // A viewer that connects during this change can play its burst first, and may then stall.
   {.name = "cancel_burst", .when = kFinalRound, .action = kExtendStartup, .renditions = kLowest,

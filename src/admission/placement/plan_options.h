@@ -93,6 +93,7 @@ struct PlanOption {
   // It also ends once the batch's downgrades have removed this fraction of the excess's share of
   // the video.
   std::optional<double> max_video_share;
+  bool needs_varying_floor = false;
   bool drains_backlog = false;  // From here on, a deep drop leaves capacity for the link's queue.
 };
 

@@ -181,6 +181,7 @@ class LoadShedder {
     const PlannedStream& stream = *reported.stream;
     const Reservation& reservation = stream.reservation;
     if (!reservation.send || !streams_.GetEntry(stream.id).UsesLink(link_)) return false;
+    if (option.needs_varying_floor && !reservation.has_varying_floor()) return false;
     if (option.action == PlanAction::kSuspendDisconnected) return !reported.IsPlaying();
     if (option.action == PlanAction::kExtendStartup) {
       return option.harm == Harm::kPlayback
