@@ -50,6 +50,23 @@ Duration ComputeSegmentStartClock(RenditionLadder ladder, Duration segment_lead,
   return std::min(time + segment_lead, ladder[0].duration());
 }
 
+std::optional<PlaybackPosition> RestoreSegmentLead(const PlannedStream& stream,
+                                                   const PlaybackPosition& position) {
+  if (stream.segment_window == 0s || position.clock_origin) return std::nullopt;
+  const Duration buffered_time = EstimateBufferedTime(stream.ladder, position);
+  if (buffered_time >= kMinGuardTime) return std::nullopt;
+  const KeyframeTable& keyframes = stream.ladder[0].keyframes();
+  const Duration segment_time =
+      keyframes[keyframes.FindAtOrBeforeTime(position.clock + buffered_time)].time;
+  Duration clock = ComputeSegmentStartClock(stream.ladder, stream.segment_lead, segment_time);
+  // During a startup, the player may be as late in its first segment as that startup assumed.
+  if (position.is_connected) clock = std::max(clock, GetMinPlayoutPosition(stream.reservation));
+  if (clock <= position.clock) return std::nullopt;
+  PlaybackPosition restored = position;
+  restored.clock = clock;
+  return restored;
+}
+
 Duration ComputeSegmentStartupDelay(const PlannedStream& stream, const PlaybackPosition& position) {
   if (stream.segment_window == 0s || position.clock_origin) return 0s;
   return std::max(-EstimateBufferedTime(stream.ladder, position), 0us) / kStartupSpeed;

@@ -18,6 +18,11 @@ std::optional<Refusal> CheckSegmentDuration(const PlannedStream& stream);
 // The stream clock at which a player with an empty buffer starts to play the frame at `time`.
 Duration ComputeSegmentStartClock(RenditionLadder ladder, Duration segment_lead, Duration time);
 
+// `position` with the later clock that restores the stream's lead, if its clock has stopped without
+// buffered video. The player cannot be told to wait, and may have played every complete segment.
+std::optional<PlaybackPosition> RestoreSegmentLead(const PlannedStream& stream,
+                                                   const PlaybackPosition& position);
+
 // How much longer than usual a startup at `position` takes without a burst, since the player lacks
 // the video up to its clock.
 Duration ComputeSegmentStartupDelay(const PlannedStream& stream, const PlaybackPosition& position);

@@ -49,8 +49,8 @@ struct HttpLimitsConfig {
   Duration viewer_idle_timeout = 3h;
   // The addresses and CIDR blocks whose X-Forwarded-For states the viewer's address.
   std::vector<std::string> trusted_proxies;
-  // Admits HLS players. It is off until the fault matrices include such players; turn it on to
-  // serve phones and standard web players. See journal/segments.md.
+  // Admits HLS players. It is off because they can stall after a long pause or a short forward
+  // seek. Turn it on to serve phones and standard web players; see journal/segments.md.
   bool serves_hls = false;
 };
 

@@ -23,7 +23,7 @@ void SegmentPlayout::MoveTo(Duration position) {
 void SegmentPlayout::Seek(Duration position, Duration now) {
   Advance(now);
   if (is_finished_) return;
-  RecordFailure(now);
+  RecordDisconnection(now);
   RecordEvent(kSeekStarted, now);
   awaited_start_ = {kSeekCompleted, now};
   is_paused_ = false;
@@ -52,7 +52,7 @@ void SegmentPlayout::RecordSuspension(Duration now) {
 
 void SegmentPlayout::BeginSegment(const std::string& relay, Duration now) {
   Advance(now);
-  if (relay != relay_) RecordFailure(now);
+  if (relay != relay_) RecordDisconnection(now);
   relay_ = relay;
   if (std::exchange(is_suspended_, false) && is_playing()) RecordEvent(kResumed, now, rendition_);
   // A playback's first connection is recorded once its first frame's index is known.
@@ -61,7 +61,7 @@ void SegmentPlayout::BeginSegment(const std::string& relay, Duration now) {
   }
 }
 
-void SegmentPlayout::RecordFailure(Duration now) {
+void SegmentPlayout::RecordDisconnection(Duration now) {
   Advance(now);
   if (std::exchange(is_connected_, false) && !is_finished_) {
     RecordEvent(kDisconnected, now, *next_frame_index_ - 1);
@@ -79,6 +79,8 @@ void SegmentPlayout::CompleteSegment(std::span<const ParsedFrame> frames, Durati
   unplayed_segments_.push_back(segment);
   ++next_segment_index_;
   StartIfBuffered(now);
+  // A player with a full buffer awaits nothing from its relay, so no failover time counts.
+  if (!NeedsSegment()) RecordDisconnection(now);
 }
 
 void SegmentPlayout::VerifyFrames(std::span<const ParsedFrame> frames, Duration now) {

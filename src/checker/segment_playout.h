@@ -41,7 +41,7 @@ class SegmentPlayout {
   void BeginSegment(const std::string& relay, Duration now);
   void CompleteSegment(std::span<const ParsedFrame> frames, Duration now);
   // A request has failed. The part of its segment that has arrived is lost.
-  void RecordFailure(Duration now);
+  void RecordDisconnection(Duration now);
 
   // Moves the playout position. Returns when to call it again, or Duration::max().
   Duration Advance(Duration now);

@@ -1,13 +1,10 @@
 #pragma once
 
-#include <fmt/format.h>
-
 #include <optional>
 #include <string_view>
 
 #include "base/number_text.h"
 #include "base/units.h"
-#include "protocol/http_message.h"
 
 // What the roles agree on for a player that requests segments; see docs/hls.md. Segment N is the
 // media from entry N of the title's keyframe table to the next, in the rendition of the plan.
@@ -37,14 +34,6 @@ inline constexpr std::string_view kSegmentParameter = "segment";
 inline constexpr std::string_view kReturnUrlParameter = "return";
 // The code of the return URL under the relay's key, with kReturnUrlParameter as its purpose.
 inline constexpr std::string_view kReturnSignatureParameter = "return_signature";
-
-// For a HEAD request, which would otherwise admit a stream or move it.
-inline HttpResponse MakeGetOnlyResponse(std::string_view subject) {
-  HttpResponse response = MakeProblemResponse(
-      405, "method_not_allowed", fmt::format("{} exists only as the response to a GET", subject));
-  response.headers.Add("Allow", "GET");
-  return response;
-}
 
 // The N of "N.ts".
 inline std::optional<uint32_t> ParseSegmentName(std::string_view name) {

@@ -36,6 +36,7 @@ std::optional<ViewerRequest> DrawReplacement(SimulatedWorld& world, const Simula
   const double fraction = world.model.replacing_seek_fraction;
   const auto* viewer = world.FindProcess<ViewerProcess>(host.name());
   if (fraction == 0 || viewer == nullptr || viewer->play_request().is_slow ||
+      viewer->play_request().plays_hls ||
       viewer->GetProgress() == ViewerProcess::Progress::kFinished ||
       !world.random.DrawBernoulli(fraction)) {
     return std::nullopt;

@@ -33,7 +33,8 @@ script.onload = () => {
     first_byte_time: (performance.timeOrigin + frag.stats.loading.first) / 1000}));
   hls.loadSource(url);
   hls.attachMedia(video);
-  video.muted = video.autoplay = true;
+  video.muted = true;
+  video.addEventListener('canplay', () => video.play(), {once: true});
   done();
 };
 """

@@ -12,7 +12,7 @@ from hls_support import (get_master_url, list_playlist_urls, list_segment_urls, 
                          start_player)
 from media_support import (FRAME_RATE, force_downgrade, generate_clip, list_causes, list_events,
                            run_ingest, set_egress_caps, wait_for_reservation)
-from test_players import get_stream_url
+from test_players import PICTURE_SIZE, PLAYER_COMMANDS, get_stream_url
 
 SHORT_DURATION_S = 9
 
@@ -47,6 +47,18 @@ def test_ffmpeg_decodes_the_same_frames_as_from_stream_ts(cluster):
     assert len(video) == SHORT_DURATION_S * FRAME_RATE
     assert [video, audio] == decode_frames(get_stream_url(cluster, "short", "reference"))
     assert list_causes(cluster, "ffmpeg").count("play") == 1
+
+
+def test_mpv_and_a_player_that_probes_take_one_reservation_each(cluster):
+    command = PLAYER_COMMANDS["mpv"].format(url=get_master_url(cluster, "short", "mpv"))
+    result = subprocess.run(command.split(), capture_output=True, timeout=60)
+    assert len(result.stdout) == PICTURE_SIZE * SHORT_DURATION_S * FRAME_RATE, result.stderr
+    assert list_causes(cluster, "mpv").count("play") == 1
+
+    url = get_master_url(cluster, "title-0", "probing")
+    assert send_request("HEAD", url).status == 200
+    assert list_playlist_urls(url) != list_playlist_urls(url)
+    wait_until(lambda: list_causes(cluster, "probing").count("play") == 2)
 
 
 def test_consecutive_segments_share_a_connection_and_a_plan(cluster):
@@ -98,12 +110,12 @@ def test_invalid_requests_are_refused(cluster):
         assert response.status == 400 and "window_s" in response.json()["detail"]
     assert cluster.send_request("POST", "/v1/streams", {"title": "a", "format": "x"}).status == 400
     assert send_request("GET", get_master_url(cluster, "absent", "invalid")).status == 404
-    assert send_request("HEAD", get_master_url(cluster, "title-0", "invalid")).status == 405
     assert list_events(cluster, "invalid") == []
 
     url = list_segment_urls(get_master_url(cluster, "title-0", "invalid"))[0]
     for name in ("60.ts", "-1.ts", "0.mp4", "99999999999.ts"):
         assert send_request("GET", url.removesuffix("0.ts") + name).status == 404
+    assert send_request("HEAD", url).status == 405
     location = send_request("GET", url).headers["Location"]
     changed = location.replace("return=http", "return=ftp").replace("segment=0", "segment=60")
     assert send_request("GET", changed).status == 403
@@ -111,7 +123,8 @@ def test_invalid_requests_are_refused(cluster):
 
 @pytest.mark.real_time
 def test_hls_js_plays_through_a_drop_a_relay_kill_and_a_seek(start_cluster, tmp_path, browser):
-    cluster = start_cluster({"serves_hls": True, "catalog": {"title_count": 0}})
+    cluster = start_cluster(
+        {"serves_hls": True, "catalog": {"title_count": 0}, "topology": {"relay_count": 2}})
     run_ingest(cluster, generate_clip(tmp_path / "long.mp4", 70))
     start_player(browser, get_master_url(cluster, "long", "a"))
     browser.wait_for_video_time(3)

@@ -25,6 +25,25 @@ TEST(SimulationTest, OneSeedGivesOneHistory) {
   EXPECT_EQ(compute_hash(1), hash);
 }
 
+TEST(SimulationTest, HlsPlayersKeepEveryPromiseThroughADropAndTwoRelayCrashes) {
+  constexpr std::string_view kScenario = R"(
+      duration_s = 75
+      catalog = {title_count = 8, duration_s = [300, 400], mean_rate = ["1.2 Mb/s", "2.4 Mb/s"]}
+      topology = {relay_egress = "50 Mb/s"}
+      network = {backbone_rtt_ms = 10, access_rtt_ms = 20}
+      admission = {max_cache_fraction = 0}
+      load = {initial_viewer_count = 50, hls_fraction = 1, seeks_per_hour = 60, pauses_per_hour = 60}
+      fault = [{at_s = 20, action = "set_capacity", target = "relay-1/egress", capacity = "30 Mb/s"},
+               {at_s = 28, action = "set_capacity", target = "relay-1/egress", capacity = "50 Mb/s"},
+               {at_s = 43, action = "kill", target = "relay-0"},
+               {at_s = 46, action = "restart", target = "relay-0"},
+               {at_s = 65, action = "kill", target = "relay-2"}])";
+  const SimulationResult result = RunSimulation({ParseScenario(kScenario, {}).value()}).value();
+  EXPECT_THAT(result.violations, testing::IsEmpty());
+  EXPECT_GT(result.report.failover_count, 15);
+  EXPECT_EQ(result.report.failover_stall_count, 0);
+}
+
 TEST(SimulationTest, PausedViewersKeepTheirStreamsWhileTheyReachNoController) {
   SimulationPlan plan = DrawSimulationPlan(1, FaultProfile::kNone);
   LoadModel& load = plan.scenario.load.value();

@@ -142,6 +142,9 @@ std::optional<Refusal> SetPlayableRenditions(PlannedStream& stream) {
 std::optional<Reservation> DraftJoinedSend(Ledger& ledger, const PlannedStream& stream,
                                            const PlaybackPosition& position,
                                            const SendOptions& options) {
+  if (const auto restored = RestoreSegmentLead(stream, position)) {
+    return DraftJoinedSend(ledger, stream, *restored, options);
+  }
   const Rate floor = stream.GetFloor();
   std::optional<Rate> max_rate = stream.access_rate;
   if (options.max_floor_multiple) {

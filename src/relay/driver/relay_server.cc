@@ -178,9 +178,10 @@ Task<HttpResponse> RelayServer::ServeSegment(ServerRequest& request, const Media
                                              Instant now) {
   const auto index = FindIntegerParameter(request.target, kSegmentParameter, 0, INT32_MAX);
   if (!index) co_return MakeErrorResponse(index.error());
-  if (request.method != "GET") co_return MakeGetOnlyResponse("a segment");
+  if (request.method != "GET") co_return MakeSegmentMethodResponse();
   const auto segment_index = static_cast<uint32_t>(**index);
   const auto loan = std::make_shared<SocketLoan>();
+  loan->awaits_next_request = true;
   ServeMedia(request,
              {.stream_id = token.stream_id,
               .generation = token.generation,

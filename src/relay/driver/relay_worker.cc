@@ -3,6 +3,8 @@
 #include <spdlog/spdlog.h>
 #include <sys/epoll.h>
 
+#include "protocol/timing.h"
+
 namespace wavelength {
 namespace {
 
@@ -81,9 +83,26 @@ ViewerBacklog RelayWorker::GetViewerBacklog(ViewerConnectionId viewer) {
 }
 
 void RelayWorker::CloseViewer(ViewerConnectionId viewer, bool is_complete) {
-  const auto entry = viewers_.extract(viewer);
+  auto entry = viewers_.extract(viewer);
   if (!is_complete) return;
   ViewerConnection& connection = *entry.mapped();
+  // Only the HTTP server writes output that waits for the viewer's window.
+  if (!connection.awaits_next_request() || connection.awaits_window())
+    return EndResponse(connection);
+  idle_viewers_.insert(std::move(entry));
+  idle_deadlines_.Push(ReadClock() + kViewerSilenceTimeout, viewer);
+}
+
+void RelayWorker::HandleIdleViewerEvents(ViewerConnectionId viewer, uint32_t events) {
+  const auto entry = idle_viewers_.find(viewer);
+  if (entry == idle_viewers_.end()) return;
+  entry->second->WritePendingOutput();
+  if (events == EPOLLOUT && !entry->second->awaits_window()) return;
+  EndResponse(*entry->second);
+  idle_viewers_.erase(entry);
+}
+
+void RelayWorker::EndResponse(ViewerConnection& connection) {
   if (connection.is_persistent()) thread_.RemoveSocket(connection.descriptor());
   connection.EndResponse();
 }
@@ -115,7 +134,11 @@ Instant RelayWorker::Flush(Instant now) {
     HandleViewerEvents(viewer, EPOLLOUT, now);
   }
   Instant flush_time = core_.Flush(now);
-  flush_time = std::min(flush_time, window_polls_.GetEarliestDeadline());
+  while (idle_deadlines_.GetEarliestDeadline() <= now) {
+    HandleIdleViewerEvents(idle_deadlines_.Pop(), EPOLLIN);
+  }
+  flush_time = std::min(
+      {flush_time, window_polls_.GetEarliestDeadline(), idle_deadlines_.GetEarliestDeadline()});
   for (Origin& origin : origins_) {
     if (origin.connection.SendRequests()) continue;
     core_.HandleOriginFailure(origin.connection.origin(), now);
@@ -130,7 +153,7 @@ Instant RelayWorker::Flush(Instant now) {
 
 void RelayWorker::HandleViewerEvents(ViewerConnectionId viewer, uint32_t events, Instant now) {
   const auto entry = viewers_.find(viewer);
-  if (entry == viewers_.end()) return;
+  if (entry == viewers_.end()) return HandleIdleViewerEvents(viewer, events);
   if ((events & EPOLLHUP) != 0 || ((events & EPOLLRDHUP) != 0 && !entry->second->IsHalfClosed())) {
     return core_.HandleViewerClosed(viewer, now, entry->second->PollBacklog().acknowledgement_age);
   }

@@ -66,6 +66,9 @@ class RelayWorker final : RelayEffects, WorkerThread::Handler {
   void HandleViewerEvents(ViewerConnectionId viewer, uint32_t events, Instant now);
   // Passes a connection with a pipelined call back to the HTTP server.
   void ReturnConnection(ViewerConnectionId viewer, Instant now);
+  void EndResponse(ViewerConnection& connection);
+  // Does nothing unless `viewer` is in idle_viewers_.
+  void HandleIdleViewerEvents(ViewerConnectionId viewer, uint32_t events);
   void ScheduleWindowPoll(ViewerConnectionId viewer, const ViewerConnection& connection);
   void HandleOriginEvents(OriginConnection& connection, uint32_t events, Instant now);
   size_t GetOriginIndex(const std::string& name);
@@ -80,6 +83,9 @@ class RelayWorker final : RelayEffects, WorkerThread::Handler {
   const StopHandler handle_stop_;
   RelayCore core_;
   std::unordered_map<ViewerConnectionId, std::shared_ptr<ViewerConnection>> viewers_;
+  // Those whose response the core has completed, while they await their next request.
+  std::unordered_map<ViewerConnectionId, std::shared_ptr<ViewerConnection>> idle_viewers_;
+  DeadlineQueue<ViewerConnectionId> idle_deadlines_;
   DeadlineQueue<ViewerConnectionId> window_polls_;
   std::unordered_set<ViewerConnectionId> polled_viewers_;  // Those in window_polls_.
   ViewerConnectionId last_viewer_id_ = 0;

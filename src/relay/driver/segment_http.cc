@@ -20,6 +20,13 @@ HttpResponse MakeRedirect(std::string location) {
 
 }  // namespace
 
+HttpResponse MakeSegmentMethodResponse() {
+  HttpResponse response = MakeProblemResponse(405, "method_not_allowed",
+                                              "a segment exists only as the response to a GET");
+  response.headers.Add("Allow", "GET");
+  return response;
+}
+
 Task<HttpResponse> SegmentRedirector::HandleRequest(ServerRequest& request) {
   const std::optional<uint32_t> index = ParseSegmentName(request.path_parameters[1]);
   if (!index) {
@@ -27,7 +34,7 @@ Task<HttpResponse> SegmentRedirector::HandleRequest(ServerRequest& request) {
         {ProblemReason::kUnknownResource,
          fmt::format("{} is not a segment", QuoteText(request.path_parameters[1]))});
   }
-  if (request.method != "GET") co_return MakeGetOnlyResponse("a segment");
+  if (request.method != "GET") co_return MakeSegmentMethodResponse();
   const std::string route_key = fmt::format(
       "{}/{}", fmt::join(territories_->GetValue()->ListTerritories(request.peer_ip), ","),
       request.path_parameters[0]);

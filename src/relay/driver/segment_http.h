@@ -13,6 +13,9 @@
 // the stream.
 namespace wavelength {
 
+// For a HEAD request, which would otherwise move the stream.
+HttpResponse MakeSegmentMethodResponse();
+
 // Answers kSegmentRoute with a redirect to the stream's relay. Thread-safe.
 class SegmentRedirector {
  public:

@@ -165,7 +165,8 @@ Instant ViewerConnection::GetWindowPollTime() const {
 }
 
 std::optional<HttpRequest> ViewerConnection::ReadInput() {
-  if (input_read_count_ == kMaxInputReadCount) return std::nullopt;
+  has_next_request_ |= awaits_next_request();
+  if (has_next_request_ || input_read_count_ == kMaxInputReadCount) return std::nullopt;
   ++input_read_count_;
   std::array<char, kMaxStopRequestSize> buffer{};
   const IoResult result = socket_.Read(buffer);

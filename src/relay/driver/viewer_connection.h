@@ -38,6 +38,10 @@ class ViewerConnection {
   ~ViewerConnection();
 
   bool is_persistent() const { return options_.loan != nullptr; }
+  // Whether EndResponse should wait for input; see SocketLoan.
+  bool awaits_next_request() const {
+    return options_.loan && options_.loan->awaits_next_request && !has_next_request_;
+  }
   int descriptor() const { return socket_.descriptor(); }
   const std::string& peer_ip() const { return options_.peer_ip; }
 
@@ -101,6 +105,7 @@ class ViewerConnection {
   std::string input_;  // At most kMaxStopRequestSize bytes.
   bool is_chunked_ = false;
   bool is_half_closed_ = false;
+  bool has_next_request_ = false;
   Instant response_time_;
   std::string_view chunk_terminator_;  // Precedes the next chunk size; empty before the first.
   Bytes remaining_chunk_size_;

@@ -30,7 +30,9 @@ void SegmentPlayerProcess::ApplyRequest(const ViewerRequest& request) {
       request.action == ViewerAction::kStop || request.action == ViewerAction::kVanish;
   const char* detail = request.action == ViewerAction::kStop ? "stop" : "vanish";
   if (!playout_) {
-    if (!is_leaving || std::exchange(has_left_, true) || !was_queued_) return;
+    if (!is_leaving || std::exchange(has_left_, true)) return;
+    CancelCall();
+    if (!was_queued_) return;
     return RecordEvent({ReadTime(), viewer_, play_call().stream_id, kEnded, {}, 0, detail});
   }
   if (is_leaving) {
@@ -62,7 +64,7 @@ void SegmentPlayerProcess::SendCall(const StreamCall& call) {
 
 void SegmentPlayerProcess::SendAttempt(const StreamCall& call, const std::string& controller) {
   if (!AwaitsReply(call)) return;
-  SendRequest(
+  call_sockets_[controller] = SendRequest(
       controller, call, kCallTimeout, [this, call, controller](const SimulatedMessage* message) {
         if (!AwaitsReply(call)) return;
         const auto* reply = std::get_if<StreamReply>(message);
@@ -74,11 +76,16 @@ void SegmentPlayerProcess::SendAttempt(const StreamCall& call, const std::string
       });
 }
 
+void SegmentPlayerProcess::CancelCall() {
+  for (const auto& [controller, socket] : std::exchange(call_sockets_, {})) CancelRequest(socket);
+}
+
 bool SegmentPlayerProcess::AwaitsReply(const StreamCall& call) const {
   return !has_left_ && !playout_ && was_queued_ == (call.kind == StreamCallKind::kGet);
 }
 
 void SegmentPlayerProcess::HandleDecision(const StreamReply& reply) {
+  CancelCall();
   const StreamId id = play_call().stream_id;
   const Duration latency = ReadTime() - play_time_;
   if (reply.problem) {
@@ -178,7 +185,7 @@ void SegmentPlayerProcess::AbortRequest() {
 
 void SegmentPlayerProcess::HandleFailure(Duration delay) {
   AbortRequest();
-  playout_->RecordFailure(ReadTime());
+  playout_->RecordDisconnection(ReadTime());
   request_time_ = now() + delay;
 }
 

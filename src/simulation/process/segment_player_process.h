@@ -23,6 +23,7 @@ class SegmentPlayerProcess final : public ViewerProcess {
   Duration ReadTime() const { return world().clock.now(); }
   void SendCall(const StreamCall& call);
   void SendAttempt(const StreamCall& call, const std::string& controller);
+  void CancelCall();
   bool AwaitsReply(const StreamCall& call) const;
   void HandleDecision(const StreamReply& reply);
   void RequestSegment();
@@ -35,9 +36,10 @@ class SegmentPlayerProcess final : public ViewerProcess {
   const int64_t viewer_;
   const Duration play_time_;
   bool was_queued_ = false;
-  bool has_left_ = false;                  // Before an admission.
-  std::optional<SegmentPlayout> playout_;  // From the admission on.
-  std::vector<std::string> redirectors_;   // The first is in use.
+  bool has_left_ = false;                         // Before an admission.
+  std::optional<SegmentPlayout> playout_;         // From the admission on.
+  std::vector<std::string> redirectors_;          // The first is in use.
+  std::map<std::string, SocketId> call_sockets_;  // By controller.
   SocketId redirect_socket_ = 0;
   SocketId media_socket_ = 0;
   std::string relay_;

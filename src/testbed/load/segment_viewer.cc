@@ -97,7 +97,7 @@ Task<> SegmentViewer::Run(std::shared_ptr<SegmentViewer> /*self*/) {
     is_request_aborted_ = false;
     const Status status = co_await LoadSegment();
     if (status || is_request_aborted_) continue;
-    playout_->RecordFailure(ReadTime());
+    playout_->RecordDisconnection(ReadTime());
     const Instant retry_time = ReadClock() + kSegmentRetryDelay;
     while (!is_request_aborted_ && ReadClock() < retry_time) {
       co_await command_event_.Wait(retry_time - ReadClock());
@@ -137,7 +137,7 @@ Task<bool> SegmentViewer::OpenStream() {
   for (size_t attempt = 0; attempt < variant_urls_.size() && !has_left_; ++attempt) {
     response = co_await Fetch(variant_urls_[0] + "media.m3u8");
     if (response && response->status == 200) break;
-    std::ranges::rotate(variant_urls_, variant_urls_.end() - 1);
+    std::ranges::rotate(variant_urls_, variant_urls_.begin() + 1);
   }
   std::vector<Duration> times = ParseSegmentTimes(response ? response->body : "");
   if (has_left_ || times.size() < 2) {
@@ -164,7 +164,7 @@ Task<Status> SegmentViewer::LoadSegment() {
       fmt::format("{}{}{}", variant_urls_[0], playout_->next_segment_index(), kSegmentExtension);
   Result<HttpResponse> response = co_await Fetch(url);
   if (!response && !is_request_aborted_)
-    std::ranges::rotate(variant_urls_, variant_urls_.end() - 1);
+    std::ranges::rotate(variant_urls_, variant_urls_.begin() + 1);
   for (int count = 0; count < kMaxRedirectCount && response && response->status == 302; ++count) {
     url = response->headers.Get("Location");
     response = co_await Fetch(url);

@@ -49,6 +49,7 @@ void CallHandler::ExecuteSegmentLocate(CallId id, const StreamCall& call, Stream
   const LedgerTime now = context_.ledger_time();
   StreamProgress progress = planner.EstimateProgress(entry.id, now);
   std::vector<StreamSplice> splices;
+  splices.reserve(progress.splices.size());
   for (const pb::Splice& splice : progress.splices) splices.push_back(DecodeSplice(ladder, splice));
   const std::optional<Bytes> offset = FindSegmentOffset(ladder, splices, index);
   if (offset == 0_B &&

@@ -27,7 +27,6 @@ class HlsRoutes {
 
   // Admits a stream, and answers with its master playlist.
   Task<HttpResponse> PlayTitle(ServerRequest& request) const {
-    if (request.method != "GET") co_return MakeGetOnlyResponse("a playlist");
     Result<StreamCall> call = DecodePlay(request);
     if (!call) co_return MakeErrorResponse(call.error());
     if (request.IsServerBusy()) co_return EncodeProblem(MakeBusyServerProblem());
@@ -84,7 +83,15 @@ class HlsRoutes {
 
   Task<HttpResponse> ExecutePlay(ServerRequest& request, StreamCall call) const {
     call.forwarding_delay = context_.shard_router.GetForwardingDelay(request);
-    const ApiReply reply = co_await service_.ExecuteCall(std::move(call));
+    const StreamCall claim{.kind = StreamCallKind::kClaim,
+                           .prober_key = ComputePlayerKey(context_, request),
+                           .is_probe = IsProbeRequest(request)};
+    ApiReply reply = co_await service_.ExecuteCall(claim);
+    if (reply.stream.problem && reply.stream.problem->reason == ProblemReason::kUnknownStream) {
+      // mpv reads the playlist once to find its format, and then requests it again.
+      if (claim.is_probe || IsMpv(request)) call.prober_key = claim.prober_key;
+      reply = co_await service_.ExecuteCall(std::move(call));
+    }
     if (reply.stream.problem) co_return EncodeProblem(*reply.stream.problem);
     co_return co_await MakePlaylist(request, reply.stream.stream_id, /*is_master=*/true);
   }
@@ -123,7 +130,9 @@ class HlsRoutes {
           FormatMediaPlaylist(ladder, position, request.relay ? "" : urls[0], kSegmentExtension));
     }
     if (!UsesRedundantVariants(request)) urls.resize(1);
-    for (std::string& url : urls) url += "media.m3u8";
+    for (size_t index = 0; index < urls.size(); ++index) {
+      urls[index] += index == 0 ? "media.m3u8" : fmt::format("media.m3u8?copy={}", index);
+    }
     HttpResponse response = MakeTextResponse(kHlsContentType, FormatMasterPlaylist(ladder, urls));
     response.headers.Add(kTitleVersionHeader, FormatHexWord(stream.title_version));
     co_return response;
@@ -133,8 +142,10 @@ class HlsRoutes {
     return fmt::format("{}/v1/streams/{}/hls/", base_url, public_id);
   }
 
-  // The URLs of up to two relays. The first is the stream's backup, which does not fail together
-  // with its relay. That relay itself is the last choice.
+  // The relay of each copy of the variant. The first is the stream's backup, which does not fail
+  // together with its relay. After any failed request hls.js takes the next copy, and never
+  // returns. So the second copy avoids the stream's relay too, and a third covers the failure of
+  // the second.
   std::vector<std::string> ChooseRedirectingRelays(const StreamReply& stream) const {
     std::vector<std::string> urls;
     for (auto& [name, url] : context_.relays.ListUrls(stream.reservation->request().region())) {
@@ -148,8 +159,9 @@ class HlsRoutes {
                           urls.begin() + static_cast<ptrdiff_t>(stream.stream_id % urls.size()));
     }
     if (!stream.backup_relay_url.empty()) urls.insert(urls.begin(), stream.backup_relay_url);
+    if (urls.size() >= 2) return {urls[0], urls[1], urls[0]};
+    if (!urls.empty()) urls.push_back(urls[0]);
     if (!stream.relay_url.empty()) urls.push_back(stream.relay_url);
-    urls.resize(std::min<size_t>(urls.size(), 2));
     return urls;
   }
 

@@ -10,13 +10,6 @@
 namespace wavelength {
 namespace {
 
-// The only player that returns to the original URL without being told to. It also offers seeks
-// whenever it can do that; see journal/stock-players.md.
-bool IsMpv(const ServerRequest& request) {
-  const std::string_view user_agent = request.headers.Get("User-Agent");
-  return user_agent.starts_with("libmpv") || user_agent.starts_with("mpv");
-}
-
 Result<StreamCall> DecodeQuery(const ServerRequest& request) {
   WL_ASSIGN_OR_RETURN(StreamCall call, DecodePlayQuery(request, "ts"));
   WL_ASSIGN_OR_RETURN(const auto reconnects,
@@ -98,7 +91,7 @@ class StockPlayerHandler {
     }
     WL_RETURN_IF_ERROR(service_.PreparePlay(request, calls.play));
     calls.locate.viewer_scope = calls.play.viewer_scope;
-    if (IsProbeRequest(request)) calls.play.prober_key = ComputePlayerKey(request);
+    if (IsProbeRequest(request)) calls.play.prober_key = ComputePlayerKey(context_, request);
     return calls;
   }
 
@@ -114,7 +107,7 @@ class StockPlayerHandler {
       }
       const StreamCall claim{.kind = StreamCallKind::kClaim,
                              .stream_id = id.value_or(0),
-                             .prober_key = ComputePlayerKey(request),
+                             .prober_key = ComputePlayerKey(context_, request),
                              .is_probe = IsProbeRequest(request)};
       const StreamReply claimed = (co_await service_.ExecuteCall(claim)).stream;
       if (claimed.problem && claimed.problem->reason != ProblemReason::kUnknownStream) {
@@ -214,17 +207,22 @@ class StockPlayerHandler {
     co_return co_await service_.LocateMedia(request, calls.locate);
   }
 
-  uint64_t ComputePlayerKey(const ServerRequest& request) const {
-    const std::string player = fmt::format("{} {} {}", context_.shard_router.GetClientIp(request),
-                                           request.target, request.headers.Get("User-Agent"));
-    return context_.secret.GetSigner(kControllerKeyPath).HashMessage("player", player) | 1;
-  }
-
   const ApiContext& context_;
   const StreamService service_;
 };
 
 }  // namespace
+
+bool IsMpv(const ServerRequest& request) {
+  const std::string_view user_agent = request.headers.Get("User-Agent");
+  return user_agent.starts_with("libmpv") || user_agent.starts_with("mpv");
+}
+
+uint64_t ComputePlayerKey(const ApiContext& context, const ServerRequest& request) {
+  const std::string player = fmt::format("{} {} {}", context.shard_router.GetClientIp(request),
+                                         request.target, request.headers.Get("User-Agent"));
+  return context.secret.GetSigner(kControllerKeyPath).HashMessage("player", player) | 1;
+}
 
 Result<StreamCall> DecodePlayQuery(const ServerRequest& request, std::string_view format) {
   boost::json::object body{

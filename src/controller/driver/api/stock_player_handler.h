@@ -9,6 +9,13 @@ namespace wavelength {
 // the URL several times for one playback, so a cookie names the stream.
 HttpHandler MakeStockPlayerHandler(const ApiContext& context);
 
+// The only player that returns to the original URL without being told to. It also offers seeks
+// whenever it can do that; see journal/stock-players.md.
+bool IsMpv(const ServerRequest& request);
+
+// The StreamCall::prober_key of `request`.
+uint64_t ComputePlayerKey(const ApiContext& context, const ServerRequest& request);
+
 // The play of the title in the path of `request`, whose query has the fields of POST /v1/streams.
 Result<StreamCall> DecodePlayQuery(const ServerRequest& request, std::string_view format);
 

@@ -114,9 +114,7 @@ std::string StreamService::SignRelayUrl(const StreamReply& stream, uint64_t gene
 Task<ApiReply> StreamService::LocateMedia(ServerRequest& request, StreamCall call) const {
   DescribeRoute(request, call);
   ApiReply reply;
-  if (call.segment_index) {
-    reply = co_await ExecuteCall(std::move(call));
-  } else if (IsProbeRequest(request)) {
+  if (!call.segment_index && IsProbeRequest(request)) {
     call.kind = StreamCallKind::kHeartbeat;
     call.is_probe = true;
     reply = co_await ExecuteCall(call);
@@ -125,7 +123,7 @@ Task<ApiReply> StreamService::LocateMedia(ServerRequest& request, StreamCall cal
       reply.stream.problem = {ProblemReason::kStalePlayback,
                               "a seek or a play has replaced this playback"};
     }
-  } else if (FindQueryParameter(request.target, "playing")) {
+  } else if (call.segment_index || FindQueryParameter(request.target, "playing")) {
     reply = co_await ExecuteCall(std::move(call));
   } else {
     reply = co_await WaitForRelay(request, std::move(call));
