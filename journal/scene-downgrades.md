@@ -54,6 +54,24 @@ stock players or HLS players. In one `bench` run on `regional` at `byte_scale` 1
 
 The first version took ten times the planning time, because each splice compared the whole prefix with its window. Stopping at the time from which the window cannot be overtaken left twice the time of the run that refused 31%.
 
+## Regions with full backups
+
+A model tester found that regions of under 10 relays got almost no scene downgrades. The test for an audience's peak counted only the relay's own streams, although full backups
+rise with the same scenes, so it passed only when the scene was already full. A full backup also reserves the peak of each 16 s block, so a downgrade that ended within a block freed none of it.
+
+The table has the refused share in `wavelength plan`, one run each: 300 plays of 5 Mb/s in 30 s for each relay but one, on 2 Gb/s relays, of a title with scenes of 2.5 to 3 times its usual rate.
+
+| Relays, client buffer | Before | The peak includes the spare | Downgrades also cover whole blocks |
+|---|---|---|---|
+| 2, 4 MiB | 39% | 21% | 17% |
+| 3, 2 MiB | 43% | 28% | 8% |
+| 3, 4 MiB | 37% | 12% | 14% |
+| 4, 4 MiB | 34% | 9% | 10% |
+| 6, 4 MiB | 18% | 6% | 7% |
+| 9, 4 MiB | 12% | 5% | 5% |
+
+No case has fewer viewers at the top rendition throughout than before. Ten relays, with floor backups, refuse no client of 4 MiB and 8% of those of 2 MiB. We have not traced the remaining refusals.
+
 ## Open
 
 - A release whose first 30 s do not fit is still refused.

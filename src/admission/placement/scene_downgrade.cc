@@ -67,7 +67,13 @@ std::vector<Scene> FindScenes(const Ledger& ledger, LedgerResource& egress,
       if ((1 + room_per_load) * load <= free_load) continue;
       // The slot includes rates from just before it.
       const Duration clock = base_clock + static_cast<int64_t>(slot) * kSlotDuration;
-      const Scene scene{clock - kSlotDuration, clock + kSlotDuration};
+      Scene scene{clock - kSlotDuration, clock + kSlotDuration};
+      // A full backup reserves the peak of each block, and of the failover's lag before it.
+      if (spare > 0 && !draft.has_floor_backup && scene.begin >= budget.min_clock) {
+        const Duration block_clock = base_clock + static_cast<int64_t>(block) * kBlockDuration;
+        scene = {std::max(block_clock - kMaxFailoverLag - kSlotDuration, budget.min_clock),
+                 block_clock + kBlockDuration};
+      }
       if (scene.begin < budget.min_clock) {
         if (load > free_load) return {};
       } else if (free_load < budget.load->floor()) {
@@ -120,10 +126,13 @@ bool HasAudiencePeak(const Ledger& ledger, LedgerResource& egress, const Planned
                ledger.scale().ConvertLoad((mean_rate * kMinPeakStreamCount).count()));
   // The exact load of a link that is not nearly full would wait for the ledger's worker.
   const LoadBounds bounds = egress.GetBounds();
-  if (bounds.peak_demand <= egress.GetNearlyFullLoad()) {
-    return bounds.peak_load > egress.budget.limit / 2 &&
-           bounds.peak_load - bounds.imminent_demand >= min_rise;
+  // Full backups rise with the same scenes. A spare above the load may be left over from streams
+  // that have ended.
+  const LoadUnits peak_demand = std::min(bounds.peak_demand, 2 * bounds.peak_load);
+  if (peak_demand > egress.budget.limit / 2 && peak_demand - bounds.imminent_demand >= min_rise) {
+    return true;
   }
+  if (bounds.peak_demand <= egress.GetNearlyFullLoad()) return false;
   LoadUnits lowest_load = std::numeric_limits<LoadUnits>::max();
   return std::ranges::any_of(egress.GetLoad().reserved().peaks.excess, [&](LoadUnits load) {
     lowest_load = std::min(lowest_load, load);
