@@ -46,6 +46,29 @@ TEST_F(CapacityWaitListTest, SeekThatRaisesTheLoadWaitsUntilTheCapacityIsMeasure
   EXPECT_FALSE(shard_.WaitForReply(seek).problem);
 }
 
+TEST_F(CapacityWaitListTest, ResumeCannotTakeTheUnmeasuredRateThatStopsHaveJustReleased) {
+  constexpr StreamId kLastId = 6;
+  shard_.GetNode("origin-1").link_rate = 100_Mbps;
+  shard_.RunFor(1s);
+  for (StreamId id = 3; id <= kLastId; ++id) {
+    ASSERT_FALSE(shard_.ExecuteCall(MakePlayCall(id)).problem);
+  }
+  shard_.GetNode("origin-1").link_rate = 1_kbps;
+  SetMeasuredRate(Rate());
+  shard_.RunFor(2s);
+
+  for (StreamId id = 2; id <= kLastId; ++id) shard_.StartCall({.kind = kStop, .stream_id = id});
+  shard_.RunFor(8ms);
+  const CallId resume = shard_.StartCall(
+      {.kind = kResume, .stream_id = 1, .client_position = ClientPosition{0_B, 0s}});
+  shard_.RunFor(200ms);
+  EXPECT_EQ(shard_.controllers[0].CountChanges(pb::CAUSE_STOP), kLastId - 1);
+  EXPECT_EQ(shard_.controllers[0].CountChanges(pb::CAUSE_RESUME), 0);
+  SetMeasuredRate(100_Mbps);
+  EXPECT_FALSE(shard_.WaitForReply(resume).problem);
+  EXPECT_EQ(shard_.controllers[0].CountChanges(pb::CAUSE_RESUME), 1);
+}
+
 TEST(WithheldCapacityTest, AnUnreachableOriginOffersNoneOfItsLastMeasurement) {
   NodeEntry origin{.reachability = NodeAvailability::kUp};
   origin.record.set_share_ppm(kWholeSharePpm);
