@@ -2,7 +2,7 @@
 
 #include <gtest/gtest.h>
 
-#include <random>
+#include "base/random.h"
 
 namespace wavelength {
 namespace {
@@ -70,11 +70,11 @@ TEST(ClientHelloTest, DoesNotWaitForAnotherProtocol) {
 
 TEST(ClientHelloTest, StaysWithinADamagedMessage) {
   const std::string original = SplitIntoRecords(MakeMessage("a ticket"), 500);
-  std::mt19937 random(1);
+  Random random(1);
   for (int count = 0; count < 5000; ++count) {
     std::string input = original;
-    input[random() % 70] = static_cast<char>(random());
-    input[input.size() - 1 - random() % 30] = static_cast<char>(random());
+    input[random.DrawIndex(70)] = static_cast<char>(random.DrawBits());
+    input[input.size() - 1 - random.DrawIndex(30)] = static_cast<char>(random.DrawBits());
     EXPECT_LT(SummarizeClientHello(input).ticket.size(), input.size());
   }
 }

@@ -52,6 +52,15 @@ double ChooseTickInterval(double range, int max_count) {
   return 10 * power;
 }
 
+std::vector<double> ListTicks(double range, int max_count) {
+  const double interval = ChooseTickInterval(range, max_count);
+  std::vector<double> ticks;
+  for (int index = 0; index <= max_count && index * interval <= range; ++index) {
+    ticks.push_back(index * interval);
+  }
+  return ticks;
+}
+
 std::string FormatChart(std::string_view title, const std::vector<ChartLine>& lines,
                         const boost::json::object& json) {
   const auto duration = json.at("duration_s").to_number<double>();
@@ -65,12 +74,12 @@ std::string FormatChart(std::string_view title, const std::vector<ChartLine>& li
   const auto map_value = [&](double value) { return std::lerp(kBottom, kTop, value / max_value); };
 
   std::string svg;
-  for (double value = 0; value <= max_value; value += ChooseTickInterval(max_value, 6)) {
+  for (const double value : ListTicks(max_value, 6)) {
     svg += fmt::format(R"(<path d="M{0} {2:.1f}H{1}" stroke="#ddd"/>)"
                        R"(<text x="{0}" y="{2:.1f}" dx="-6" dy="4" text-anchor="end">{3:g}</text>)",
                        kLeft, kRight, map_value(value), value);
   }
-  for (double time = 0; time <= duration; time += ChooseTickInterval(duration, 12)) {
+  for (const double time : ListTicks(duration, 12)) {
     svg += fmt::format(R"(<text x="{:.1f}" y="218" text-anchor="middle">{:g} s</text>)",
                        map_time(time), time);
   }
