@@ -144,7 +144,7 @@ class MediaCapacityMonitor final : public CapacityMonitor, private CapacityEffec
       reading = {ReadClock(),
                  {media.delivered, padding.delivered + kTimestampGoodputSize * timestamp_count}};
       reading.lossy_size = media.lossy_size + padding.lossy_size;
-      reading.media_lag = std::max(media.mean_round_trip - padding.mean_round_trip, 0us);
+      reading.media_lag = std::max(media.mean_round_trip - padding.last_round_trip, 0us);
       for (const auto& [name, size] : media.delivered_by_region) reading.regions[name].media = size;
       for (const auto& [name, size] : padding.delivered_by_region)
         reading.regions[name].padding = size;

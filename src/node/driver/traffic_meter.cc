@@ -61,7 +61,16 @@ TrafficMeter::Reading TrafficMeter::Read() {
       flow->UpdateDelivered();
     }
   }
-  return {delivered_, delivered_by_region_, lossy_size_, FromSeconds(mean_round_trip_s_)};
+  unread_size_ = 0_B;
+  return {delivered_, delivered_by_region_, lossy_size_, FromSeconds(mean_round_trip_s_),
+          FromSeconds(last_round_trip_s_)};
+}
+
+void TrafficMeter::AddRoundTrip(Duration round_trip, Bytes size) {
+  unread_size_ += size;
+  last_round_trip_s_ = std::lerp(last_round_trip_s_, ToSeconds(round_trip), size / unread_size_);
+  mean_round_trip_s_ = std::lerp(mean_round_trip_s_, ToSeconds(round_trip),
+                                 std::min(size / kRoundTripAveragingSize, 1.0));
 }
 
 void TrafficMeter::Flow::UpdateDelivered() {
@@ -72,9 +81,7 @@ void TrafficMeter::Flow::UpdateDelivered() {
   AddDelivered(size);
   if (HasLoss(former, statistics_, meter_.direction_)) meter_.lossy_size_ += std::max(size, 0_B);
   if (meter_.direction_ == LinkDirection::kEgress) {
-    meter_.mean_round_trip_s_ =
-        std::lerp(meter_.mean_round_trip_s_, ToSeconds(statistics_.min_round_trip),
-                  std::clamp(size / kRoundTripAveragingSize, 0.0, 1.0));
+    if (size > 0_B) meter_.AddRoundTrip(statistics_.min_round_trip, size);
     // Otherwise many small writes read as a capacity drop; see journal/mass-seek.md.
     AddDelivered(ComputeShortSegmentOverhead(
         statistics_.acknowledged - former.acknowledged,

@@ -48,8 +48,9 @@ class TrafficMeter {
     Bytes delivered;  // By all flows, including former ones.
     std::map<std::string, Bytes> delivered_by_region;
     Bytes lossy_size;  // The part of `delivered` that a flow delivered while it lost segments.
-    // Egress only. Of the recently delivered bytes, without queueing.
+    // Egress only, and without queueing: of the recent bytes, and of the last that a reading found.
     Duration mean_round_trip{};
+    Duration last_round_trip{};
   };
 
   explicit TrafficMeter(LinkDirection direction) : direction_(direction) {}
@@ -58,12 +59,16 @@ class TrafficMeter {
   Reading Read();
 
  private:
+  void AddRoundTrip(Duration round_trip, Bytes size);  // Requires the lock of mutex_.
+
   const LinkDirection direction_;
   std::mutex mutex_;
   std::vector<Flow*> flows_;
   Bytes delivered_;
   Bytes lossy_size_;
   double mean_round_trip_s_ = 0;
+  double last_round_trip_s_ = 0;
+  Bytes unread_size_;  // Acknowledged since the last reading.
   std::map<std::string, Bytes> delivered_by_region_;
 };
 
