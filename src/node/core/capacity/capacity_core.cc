@@ -11,6 +11,8 @@ namespace {
 constexpr Duration kPacerBurst = 2ms;
 // A wakeup can wait this long for another thread's time slice, which stops no queue or device.
 constexpr Duration kMaxSchedulingDelay = 4ms;
+// Shorter than the measurement of a drop, and as long as five timestamps to origins.
+constexpr Duration kMaxOriginSilenceTime = 10 * kSlotTime;
 // A takeover ends sooner, so origins leave the ledger time only of a shard that has stopped.
 constexpr Duration kShardTimeout = 3s;
 // The longest step interval is four cycles, so their mean includes every stream.
@@ -85,6 +87,7 @@ void CapacityCore::HandleReply(const TimestampMessage& reply, Instant arrival_ti
   const auto delays = timestamps_.HandleReply(reply, arrival_time);
   if (!delays) return;
   unanswered_cycle_count_ = 0;
+  if (delays->region.empty()) origin_reply_time_ = arrival_time;
   for (Link& link : links_) {
     const Duration delay =
         link.direction == LinkDirection::kEgress ? delays->outbound : delays->inbound;
@@ -176,11 +179,21 @@ void CapacityCore::ReadSlot(Link& link) {
   const Bytes lossy_size = link.reading->lossy_size - last->lossy_size;
   // A relay reads its egress first. No link follows its ingress, which counts arrivals.
   const std::optional<Duration> reverse_delay = links_.back().slot_delay;
+  // The queues and losses on paths to other relays can all be those of their full ingress links.
+  const bool is_attributable = path_reporter_ || link.direction == LinkDirection::kIngress ||
+                               origin_reply_time_ >= link.reading->time - kMaxOriginSilenceTime;
   const bool has_loss = link.loss_signal.AddSlot(media + padding, lossy_size, link.reading->time);
   link.media_rate += (media / duration - link.media_rate) / kMediaAveragingSlotCount;
-  link.estimator.AddSlot({link.reading->time, duration, media + padding, submitted, delay,
-                          timestamp_count, std::min(withheld_time_, duration), reverse_delay,
-                          has_loss, LacksTimestamps()});
+  link.estimator.AddSlot({.end_time = link.reading->time,
+                          .duration = duration,
+                          .delivered = media + padding,
+                          .submitted = submitted,
+                          .queue_delay = is_attributable ? delay : std::nullopt,
+                          .timestamp_count = timestamp_count,
+                          .withheld_time = std::min(withheld_time_, duration),
+                          .reverse_delay = reverse_delay,
+                          .has_loss = has_loss && is_attributable,
+                          .lacks_timestamps = LacksTimestamps()});
   spdlog::trace(
       "{} slot: time_us {} duration_us {} media {} padding {} submitted {} delay_us {} "
       "target_bps {} measured_bps {} limit_bps {} measuring {:d} timestamps {} lossy {} "

@@ -98,7 +98,8 @@ class CapacityCore {
   Instant slot_end_time_ = Instant::min();
   Instant flush_time_ = Instant::max();  // The last result of Flush.
   Duration withheld_time_{};             // In the current slot.
-  Instant timestamp_time_;               // When the last one was sent.
+  Instant origin_reply_time_ = Instant::min();
+  Instant timestamp_time_;  // When the last one was sent.
   // Since the last reply to a timestamp, the cycles in which other nodes were reachable by TCP.
   int unanswered_cycle_count_ = 0;
   pb::NodeCapacity capacity_;
