@@ -141,12 +141,14 @@ We expected late acknowledgements. The traces showed links that really were slow
 - **Failed: requiring more submitted than delivered.** An origin submits only what its sockets take, so a real drop took 1.02 s. A queue of 20 ms now suffices instead.
 - **Failed: taking 3 ms off every timestamp.** Paced connections keep only 5 ms in their own host's queue, so the drop of an only origin took 0.84 and 2.05 s. It now applies only if the delivery has gaps.
   That run also showed that padding which met a busy pacer was discarded. With both fixes, those cases took 0.32 and 0.42 s.
+- **A relay that reached no origin** padded other relays' full ingress links, and took their queues for its own in one of two runs of that test. Its egress is now blamed only while an origin answers: four of four runs passed.
 - One relay's egress dropped by 75% as another relay was killed: no other link got a limit, and nobody stalled (one run, 2% steal).
 
 ### The bias of egress limits
 
 Padding goes to near peers, so it was acknowledged up to 60 ms sooner than the media that it displaced during a measurement. It now counts later by the difference of the two mean round trips.
 `origin3_drop` on `regional` went from +6.1% to -0.3%, and `egress3_drop` on `rural` from -5.6% and a later false increase of 12% to -2.2%. Selective acknowledgements and short segments were not the cause.
+With a mean over the last megabyte of padding, `origin3_drop` on `rural` was still 4.5 and 6.0% too high, because relays had pulled that padding. With the round trip of the last slot it was 0.5 and 0.1% (seeds 1 and 2).
 A queue of the opposite direction also delays acknowledgements, so a fit is dated back by it if that halves its error. Only a unit test shows that gain, from -21% to under 3%, because scaled links let acknowledgements pass.
 
 ## Loss, and blocked UDP
@@ -185,6 +187,49 @@ The relays' workers took 0.94 cores without the origins' pacing and 0.49 with it
 | The rest of the burst | 52 | 40 | The burst's 17 ms on the link |
 
 So the least time of this protocol is about 165 ms, and **slow start is what stands between it and 150 ms**. The origin's bytes are at the relay in time. Linux takes a larger initial window only from a route or a privileged program.
+
+### Against the probes
+
+`a86cadc2` with probes at `-O2`, and the present design partly at `-O1`, alternately, with at most 1% steal. Two runs each. The seeks of the second also reuse their connection, which is another change.
+
+| Build | Decision | Startup | Seek | Cores: relays; origins |
+|---|---|---|---|---|
+| Probes | 174/612, 179/648 | 335/967, 350/1,108 | 455/1,160, 438/1,159 | 0.74, 0.72; 0.34, 0.33 |
+| Media | 100/157, 99/318 | 210/361, 206/422 | 102/282, 108/260 | 0.45, 0.47; 0.19, 0.21 |
+
+## The drop matrix after these changes
+
+`profile`, seed 1, on six cores that other programs also used. A and B ran three clusters at a time, and their load processes were up to 0.8 s late; C ran two. A precedes the fixes for an only origin,
+B the limits on excused time, and C the padding's last round trip. Cells are detection/clearing in seconds and the estimate's error. Bold ones missed a target.
+
+| Case | A, `regional` | B, `regional` | C, `regional` | B, `rural` | C, `rural` |
+|---|---|---|---|---|---|
+| `origin1_drop` | 0.84/1.00, 0.3% | 0.32/0.55, 0.6% | | 0.50/0.83, 1.2% | |
+| `origin1_two_drops` | **2.05/2.22**, 0.2% | 0.42/0.54, 0.3% | 0.44/0.58, 1.0% | **1.75**/1.88, 2.0% | 0.43/0.58, 1.3% |
+| `origin1_new_streams` | | 0.37/0.47, 1.3% | | | |
+| `origin3_drop` | 0.39/0.42, 2.0% | 0.42/0.56, 2.1%; **54 stalls** | 0.34/0.40, 1.6% | 0.68/**3.54**, 4.5% | 0.36/**3.36**, **6.0%** |
+| `origin3_two_drops` | 0.28/0.35, 0.2% | | | 0.75/0.75, 0.8% | |
+| `origin3_new_streams` | | 0.73/0.92, 0.9%; **47 stalls** | 0.52/0.58, 0.4% | | |
+| `ingress3_drop` | 0.39/0.47, 0.4% | 0.39/0.60, 0.2% | 0.36/0.44, 0.2% | **1.36**/1.81, 0.5% | 0.30/0.41, 0.0% |
+| `ingress3_two_drops` | 0.51/0.53, 0.2% | | | 0.23/0.49, 1.5% | |
+| `egress3_drop` | 0.47/0.61, 3.8% | 0.38/0.58, 3.2% | | 0.42/0.65, 0.1% | 0.31/0.45, 1.9% |
+| `egress3_two_drops` | 0.35/0.47, 1.6% | **2.38/2.38, 67%; 5 stalls** | 0.33/0.41, 1.6% | 0.80/1.02, 2.2% | |
+| `egress3_new_streams` | | Never overcommitted, 1.3% | | | |
+| `egress3_relay_kill` | Cleared in 0.65; **7 stalls** | | Cleared in 0.48 | | |
+| `egress10_drop` | 1.00/1.11, 1.2%; **3 changes of a stream** | | | | |
+| `both_directions` | 0.44/0.46, **10.8%; 6 stalls** | | | | |
+| `declared_drop` | 0.32/0.55, 1.2% | | | 0.35/0.69, 2.2% | |
+| `undeclared_drop` | 0.35/0.55, 1.2% | | | 0.32/0.67, 0.6% | |
+| `undeclared_two_sites` | 0.33/0.63, 1.7% | | | | |
+| `undeclared_overlapping` | **1.13**/1.20, 2.2% | | | | |
+| `undeclared_one_path` | 0.48/0.53, 1.3% | | | 0.49/1.03, 4.6%; **409 stalls** | |
+| `takeover` of `origin1`, `origin3`, `ingress3`, `egress3` | Cleared in 0.38 to 0.61 | | | | |
+| `idle_drop` of the same | No violation | | | No violation | |
+
+Every run with stalls had load processes that were 0.24 s late or more. We did not trace those stalls, and did not repeat `both_directions`, `egress10_drop` or `undeclared_one_path`. The fault matrix did not run.
+
+The `real_time` tests ran twice, three at a time. In the first run, a relay's failures stalled viewers while the load processes were 0.8 s late. The second found the relay that reached no origin. It also found a test
+that required a decision to take at least 240 ms on `rural`, which was the least time through a controller; through a relay that is 220 ms.
 
 ## Remaining work
 

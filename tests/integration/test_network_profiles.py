@@ -13,8 +13,9 @@ def test_viewers_on_a_rural_network_pay_for_their_handshakes_and_do_not_stall(ru
                      "relay_egress": "60 Mb/s"},
         "load": {"initial_viewer_count": 12, "ramp_s": 4, "early_stop_fraction": 0}})
     assert report["admitted_count"] == 12
-    # TCP, TLS and the request each take one round trip over both paths.
-    assert report["decision_p50_ms"] >= 3 * 80
+    # TCP, TLS and the request each take one round trip to the relay. Its call to the leader and the
+    # leader's command each take one on the backbone.
+    assert report["decision_p50_ms"] >= 3 * RURAL["access_rtt_ms"] + 2 * RURAL["backbone_rtt_ms"]
 
 
 def test_an_undeclared_link_limits_the_viewers(run_bench):
