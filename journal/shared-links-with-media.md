@@ -73,10 +73,12 @@ still work in parallel, so a deep drop of one can give another a limit that is f
 
 ## Seeds and cost
 
-The nine seeds that failed in 0.3.0 pass, but each has another history now. Of 4,000 new seeds on three successive builds, 1548, 2425 and 2469 failed. A further sweep found 100986 and 101045. 1548 and 101045 were parked
+The nine seeds that failed in 0.3.0 pass, but each has another history now. Of 4,000 new seeds on three successive builds, 1548, 2425 and 2469 failed. Of 5,000 more, 100986, 101045 and 104334 failed. 1548 and 101045 were parked
 for two retentions, because a call did not reschedule the stream's check. 100986 overbooks: the queue of a relay's ingress drained during the proof of a shared link, and origins report only the delay that relays do not explain.
+104334 overbooks by 4%: one slot counted 36 Mb/s on a link of 27, and its window had no timestamp, because those were still queued. A proof should count overdue timestamps as a queue.
 
 The simulated drop matrix (`profile`, seed 1, without `full_size` and `steady`) met every target in 103 of 104 cases on `regional`, and in 90 of 90 on `rural` without flapping. The miss is a quality removal of 1.48 with 512 KiB clients.
+The simulated fault matrix had no violation in 36 cases on `regional`.
 
 A seed's profile is flat. Datagrams no longer flush their receiver, the event queue moves its entries, and nodes stop measuring while only parked streams remain. At `-O1`, 500 seeds took 427 s of CPU time before,
 405 s after the first two changes, and 273 to 344 s after the third, on a machine whose load varied.
@@ -85,7 +87,7 @@ The measurement has about 5,100 lines, by a count that gives 6,700 for release 0
 
 ## Next
 
-1. Report each path's whole delay too, and date its bytes back by it. That would keep a draining queue out of proofs (seed 100986), and steady the limit behind a second queue.
+1. Report each path's whole delay too, and date its bytes back by it. That would keep a draining queue out of proofs (seed 100986), and steady the limit behind a second queue. Count overdue timestamps as a queue (seed 104334).
 2. A bottleneck towards one relay takes 3 to 11 s, and can be overbooked. The relay's timestamps from origins show its queue, but reach no leader.
 3. Links in series for the simulation.
 4. The shares of an origin that fills quickly.
