@@ -442,6 +442,10 @@ void Planner::RecordFillProgress(StreamId id, Bytes offset, LedgerTime now) {
   components_->AdvanceTo(now).streams.SetFillProgress(id, {now, offset});
 }
 
+void Planner::LimitAccessRate(StreamId id, Rate rate, LedgerTime now) {
+  components_->AdvanceTo(now).replanner.LimitAccessRate(id, rate);
+}
+
 std::vector<StreamChange> Planner::RunMaintenance(LedgerTime now) {
   components_->AdvanceTo(now);
   std::vector<StreamChange> changes;
@@ -469,6 +473,7 @@ void Planner::WritePlan(const StreamChange& change, pb::StreamPlan& plan) const 
   EncodePlan(stream, change.clock_mode, state.ledger.topology(), plan);
   if (stream.reservation.send && !stream.reservation.is_cache_fill()) {
     state.busy_scenes.WriteBusyScenes(stream, plan);
+    plan.set_monitors_access_link(state.ledger.config().adapt_to_access_links);
   }
   // A viewer that has lost its connection waits for its next frame.
   const bool is_interrupted = change.clock_mode == pb::CLOCK_RUNNING ||

@@ -91,6 +91,9 @@ class Planner {
   // Takes the offset that the relay of the cache fill `id` has reported.
   void RecordFillProgress(StreamId id, Bytes offset, LedgerTime now);
 
+  // Takes the rate of the viewer's own link, which limits the rendition for kAccessLimitLifetime.
+  void LimitAccessRate(StreamId id, Rate rate, LedgerTime now);
+
   // Called every 20 ms and after a capacity change, on the leader. Bounded work per call.
   // Changes that need no progress: dequeues, queue timeouts, re-protection, cache fills, evictions.
   std::vector<StreamChange> RunMaintenance(LedgerTime now);

@@ -59,6 +59,7 @@ Result<FaultTarget> ParseFaultTarget(const ClusterConfig& cluster, std::string_v
   if (text.starts_with(kLeaderPrefix)) {
     return FindControllers(cluster, text.substr(kLeaderPrefix.size()));
   }
+  if (text == "viewers/access") return FaultTarget{FaultTargetKind::kAccessLinks};
   if (text.find('/') != std::string_view::npos) return ParseLink(cluster, text);
   if (FindConfigEntry(cluster.declared_links, "link", text)) {
     return FaultTarget{FaultTargetKind::kSharedLink};
@@ -72,9 +73,9 @@ Result<FaultTarget> ParseFaultTarget(const ClusterConfig& cluster, std::string_v
 Status ValidateFault(const ClusterConfig& cluster, const Fault& fault) {
   const Result<FaultTarget> target = ParseFaultTarget(cluster, fault.target);
   if (!target) return target.error().WithContext("target");
-  const bool is_link = target->kind == FaultTargetKind::kEgress ||
-                       target->kind == FaultTargetKind::kIngress ||
-                       target->kind == FaultTargetKind::kSharedLink;
+  const bool is_link =
+      target->kind == FaultTargetKind::kEgress || target->kind == FaultTargetKind::kIngress ||
+      target->kind == FaultTargetKind::kSharedLink || target->kind == FaultTargetKind::kAccessLinks;
   if (is_link != (fault.action == FaultAction::kSetCapacity)) {
     return MakeInvalidArgument("target = \"{}\": action {} needs {}", fault.target,
                                GetFaultActionName(fault.action),

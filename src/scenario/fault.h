@@ -52,13 +52,14 @@ enum class FaultTargetKind {
   kEgress,
   kIngress,
   kSharedLink,
+  kAccessLinks,  // Each viewer's own.
   kControllerLeader,
   kStoreLeader,
 };
 
 struct FaultTarget {
   FaultTargetKind kind = FaultTargetKind::kNodes;
-  // The nodes; the node whose link it is; the candidates for a leader; or none for kSharedLink.
+  // The nodes; the node whose link it is; the candidates for a leader; or none for other links.
   std::vector<std::string> nodes;
 };
 
@@ -67,7 +68,7 @@ struct FaultTarget {
 Result<std::vector<std::string>> FindNodeGroup(const ClusterConfig& cluster, std::string_view name);
 
 // Accepts a node or group, "NODE/egress", "RELAY/ingress", the name of a declared link,
-// "controller-leader:REGION" or "store-leader".
+// "viewers/access", "controller-leader:REGION" or "store-leader".
 Result<FaultTarget> ParseFaultTarget(const ClusterConfig& cluster, std::string_view text);
 
 // Checks that the target and peers exist, and that the target suits the action.

@@ -66,7 +66,15 @@ void StartSimulatedCluster(SimulatedWorld& world) {
   for (auto& [name, host] : world.hosts) world.StartHost(host);
 }
 
+void SetAccessGoodput(SimulatedWorld& world, Rate goodput) {
+  world.access_goodput = goodput;
+  for (const auto& [number, host] : world.viewer_hosts) {
+    if (host != nullptr) host->ingress.SetGoodput(goodput, world.clock.now());
+  }
+}
+
 void ResetLinkRates(SimulatedWorld& world) {
+  SetAccessGoodput(world, SimulatedLink().goodput());
   for (const OriginConfig& origin : world.cluster.origins) {
     SimulatedLink& egress = world.hosts.at(origin.name).egress;
     egress.SetGoodput(ConvertWireRateToGoodput(origin.egress), world.clock.now());
@@ -96,6 +104,7 @@ void ExecuteViewerRequest(SimulatedWorld& world, ViewerRequest request) {
     const std::string name = host ? host->name() + "+" : fmt::format("viewer-{}", request.viewer);
     if (request.plays_hls) {
       host = &AddProcessHost<SegmentPlayerProcess>(world, name, kViewersPeer, request);
+      host->ingress.SetGoodput(world.access_goodput, world.clock.now());
       return world.StartHost(*host);
     }
     host = request.is_slow ? &AddProcessHost<StockPlayerProcess>(world, name, kViewersPeer, request)

@@ -13,6 +13,8 @@ void StartSimulatedCluster(SimulatedWorld& world);
 
 // Sets every link to its configured rate.
 void ResetLinkRates(SimulatedWorld& world);
+// Sets the rate of each present and later viewer's own link.
+void SetAccessGoodput(SimulatedWorld& world, Rate goodput);
 
 void ExecuteViewerRequest(SimulatedWorld& world, ViewerRequest request);
 

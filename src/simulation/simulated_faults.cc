@@ -111,13 +111,16 @@ void SimulatedFaults::SetCapacity(const Fault& fault, const FaultTarget& target)
   RecordFault(fault, target, {fault.time, fault.time}, history_);
   world_.WriteTrace(
       fmt::format("FAULT set_capacity {} capacity: {}", fault.target, fault.capacity->count()));
+  const Rate wire_rate = fault.capacity->ScaleBy(world_.cluster.byte_scale);
+  if (target.kind == FaultTargetKind::kAccessLinks) {
+    return SetAccessGoodput(world_, ConvertWireRateToGoodput(wire_rate));
+  }
   const auto find_link = [&]() -> SimulatedLink& {
     if (target.kind == FaultTargetKind::kSharedLink)
       return world_.topology.GetSharedLink(fault.target);
     SimulatedHost& host = world_.hosts.at(target.nodes.front());
     return target.kind == FaultTargetKind::kIngress ? host.ingress : host.egress;
   };
-  const Rate wire_rate = fault.capacity->ScaleBy(world_.cluster.byte_scale);
   SimulatedLink& link = find_link();
   link.SetGoodput(ConvertWireRateToGoodput(wire_rate), world_.clock.now());
   link.is_sender_limited =

@@ -121,6 +121,13 @@ TEST(ClusterConfigTest, ErrorsNameTheKeyAndValue) {
       {"\"relay-0\"", "\"store-0\"", "two nodes have name = \"store-0\""},
       {"region = \"north\"", "region = \"south\"", "no region named \"south\""},
       {"control_port = 7011", "control_port = 7011\nshard = 1", "no controller has shard = 0"},
+      {"subnets =", "fallback_regions = [\"west\"]\nsubnets =",
+       "fallback_regions: the configuration has no region named \"west\""},
+      {"subnets =", "fallback_regions = [\"north\"]\nsubnets =", "a region cannot list itself"},
+      {"[[store]]",
+       "[[region]]\nname = \"west\"\nshard = 1\nfallback_regions = [\"north\"]\n[[store]]",
+       "\"north\" has shard = 0; expected shard = 1"},
+      {"egress =", "failure_domain = \"rack 1\"\negress =", "relay[0].failure_domain = \"rack 1\""},
       {"[[relay]]", "[relay]", "expected [[relay]] tables"},
       {"byte_scale = ", "byte_scale ", "line 3"},
   };

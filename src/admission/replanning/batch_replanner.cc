@@ -100,6 +100,7 @@ std::vector<StreamId> BatchReplanner::SelectStreams() {
     return ids.size() < kMaxSelectedPerCall;
   });
   renegotiator_.SelectStreams(ids);
+  access_limits_.SelectStreams(ids);
   std::ranges::sort(ids);
   ids.erase(std::unique(ids.begin(), ids.end()), ids.end());
   return ids;
@@ -203,7 +204,8 @@ std::vector<StreamChange> BatchReplanner::ReplanStreams(std::span<const StreamPr
     const bool is_pending = streams_.GetEntry(reported.stream->id).is_pending;
     if (!is_pending && reported.progress->is_off_plan) {
       ReplanOffPlanStream(reported);
-    } else if (is_pending || TryReplaceCacheFill(reported)) {
+    } else if (is_pending || TryReplaceCacheFill(reported) ||
+               access_limits_.EnforceLimit(reported)) {
       // A drain or an upgrade follows in a later batch.
     } else if (ShouldDrain(ledger_.topology(), reported.stream->reservation.path.relay,
                            *reported.stream)) {

@@ -2,6 +2,7 @@
 
 #include <map>
 
+#include "admission/replanning/access_limits.h"
 #include "admission/replanning/renegotiator.h"
 #include "admission/replanning/upgrade_waiters.h"
 
@@ -22,6 +23,7 @@ class BatchReplanner {
   std::vector<StreamId> SelectStreams();
   std::vector<StreamChange> ReplanStreams(std::span<const StreamProgress> reports);
   void ClearIdleLinks(std::vector<StreamChange>& changes) { renegotiator_.ClearIdleLinks(changes); }
+  void LimitAccessRate(StreamId id, Rate rate) { access_limits_.SetLimit(id, rate); }
 
  private:
   // The headroom of each link that the upgrades selected so far are expected to take.
@@ -52,6 +54,7 @@ class BatchReplanner {
   PlaybackPlanner playback_{ledger_, streams_, placer_};
   Renegotiator renegotiator_;
   UpgradeWaiters upgrade_waiters_{ledger_, streams_.cache()};
+  AccessLimits access_limits_{ledger_, streams_, placer_};
   StreamScan scan_;
 };
 

@@ -67,6 +67,11 @@ void RelayCore::StepStream(RelayStream& stream, Instant now) {
   sender_.HandleStep(stream, now);
   fetcher_.EnqueueStream(stream, now);
   if (stream.TakeOffPlanReport(now)) SendReport(stream, pb::REPORT_OFF_PLAN, now);
+  if (const std::optional<Rate> rate = stream.access().TakeReport(now)) {
+    pb::StreamReport report = stream.MakeReport(pb::REPORT_SLOW_ACCESS, now);
+    report.set_access_rate_bps(rate->count());
+    effects_.SendReport(std::move(report));
+  }
   if (stream.TakeFillReport(now)) SendReport(stream, pb::REPORT_FILL_PROGRESS, now);
   if (now - command_time_ >= kViewerlessReportDelay && !stream.viewer().is_connected() &&
       !stream.plan().is_cache_fill) {

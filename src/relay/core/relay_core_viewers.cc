@@ -121,6 +121,7 @@ RelayStream& RelayCore::CreateRangeProbeStream(RelayStream& stream, Bytes end_of
   if (RelayStream* previous = FindStream(streams_, id)) EraseStream(*previous, now);
   RelayPlan plan = stream.plan();
   plan.is_range_probe = true;
+  plan.monitors_access_link = false;
   plan.clock_mode = pb::CLOCK_STARTS_ON_CONNECT;
   plan.send_schedule = TransferSchedule(end_offset);
   plan.fetch_schedule = TransferSchedule();

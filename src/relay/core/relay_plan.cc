@@ -83,6 +83,7 @@ std::optional<RelayPlan> RelayPlan::Parse(const pb::StreamPlan& plan, Instant ar
       .initial_guard = GetInitialGuard(plan),
       .is_stock_player = plan.is_stock_player(),
       .is_paused_by_call = plan.is_paused_by_call(),
+      .monitors_access_link = plan.monitors_access_link(),
       .segment_offsets = std::move(*segment_offsets),
       .first_segment_index = plan.first_segment_index(),
   };

@@ -67,6 +67,7 @@ void RelayStream::ActivatePlan(RelayPlan plan, Instant now) {
   window_.Truncate(plan_.splice_map.FindFirstDifference(plan.splice_map));
   plan_ = std::move(plan);
   origins_.SelectPrimary();
+  if (!plan_.monitors_access_link) access_.ResetConnection();
   off_plan_report_time_ = has_viewer_returned_ ? now : Instant::max();
   ApplyClockMode(now);
 
@@ -112,6 +113,7 @@ void RelayStream::AttachViewer(ViewerConnectionId id, const MediaRequest& reques
   if (!keeps_window && !plan_.is_range_probe) restart_time_ = restart_limiter_.ScheduleRestart(now);
   window_.Seek(request.offset);
   send_pacer_.HandleConnection(now);
+  access_.ResetConnection();
   origins_.ClearRefusals();
   advance_time_ = now;
   if (clock_state_ == ClockState::kPaused) return RecordViewerReturn(now);
@@ -135,6 +137,9 @@ void RelayStream::RecordViewerReturn(Instant now) {
 }
 
 ViewerStatus RelayStream::UpdateViewer(const ViewerBacklog& backlog, Instant now) {
+  if (plan_.monitors_access_link) {
+    access_.AddSample(window_.sent_offset(), backlog, now);
+  }
   if (viewer_.Update(backlog, now)) {
     if (std::exchange(is_viewer_blocked_, false) && !plan_.is_paused_by_call)
       RecordViewerReturn(now);
@@ -203,7 +208,8 @@ Bytes RelayStream::GetSendTarget() const {
   if (!viewer_.is_connected() || clock_state_ != ClockState::kRunning || IsAwaitingRestart()) {
     return window_.sent_offset();
   }
-  return std::min(send_pacer_.target(), GetConnectionEnd());
+  return std::min({send_pacer_.target(), GetConnectionEnd(),
+                   std::max(access_.max_send_offset(), window_.sent_offset())});
 }
 
 bool RelayStream::IsAheadOfSchedule() const {

@@ -6,6 +6,7 @@
 
 #include "base/units.h"
 #include "protocol/node.pb.h"
+#include "relay/core/access_monitor.h"
 #include "relay/core/fill_monitor.h"
 #include "relay/core/origin_choice.h"
 #include "relay/core/relay_effects.h"
@@ -55,6 +56,7 @@ class RelayStream {
   ViewerTracker& viewer() { return viewer_; }
   const ViewerTracker& viewer() const { return viewer_; }
   const SendPacer& send_pacer() const { return send_pacer_; }
+  AccessMonitor& access() { return access_; }
   OriginChoice& origins() { return origins_; }
 
   // False if `plan` contradicts bytes that the viewer has been sent.
@@ -121,6 +123,7 @@ class RelayStream {
   SendPacer send_pacer_;
   FillMonitor fill_{plan_, window_};  // Unused unless the plan is a cache fill.
   OriginChoice origins_{plan_};
+  AccessMonitor access_;  // Gets no sample unless the plan has monitors_access_link.
 
   StreamClock clock_;
   ClockState clock_state_ = ClockState::kPaused;

@@ -70,6 +70,7 @@ struct SimulatedWorld {
   std::vector<std::string> violations;
   std::map<std::string, SimulatedHost> hosts;
   std::map<int64_t, SimulatedHost*> viewer_hosts;
+  Rate access_goodput = SimulatedLink().goodput();  // Of each viewer.
 };
 
 // The operating system as a simulated driver sees it.

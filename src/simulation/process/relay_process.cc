@@ -5,6 +5,7 @@
 namespace wavelength {
 namespace {
 
+constexpr Duration kMaxMessageTransferTime = 20ms;  // On the viewer's own link.
 constexpr Bytes kSendBufferSize = 512_KiB;
 constexpr Duration kTcpKeepaliveInterval = 4s;
 constexpr Duration kWritablePollInterval = 20ms;
@@ -148,7 +149,15 @@ Bytes RelayProcess::WriteToViewer(ViewerConnectionId viewer, const MediaWrite& w
   range.size =
       std::min(range.size, kSendBufferSize - world().network.GetUnacknowledgedSize(viewer));
   for (const MediaDataMessage& part : pool_.Load(range)) {
-    Send(viewer, part);
+    // A message arrives whole, so a long one on a slow link would look like silence.
+    const Bytes max_size = std::max(world().access_goodput * kMaxMessageTransferTime, 1_B);
+    for (MediaDataMessage rest = part; rest.size > 0_B;) {
+      MediaDataMessage piece = rest;
+      piece.size = std::min(rest.size, max_size);
+      rest.size -= piece.size;
+      rest.source.offset += piece.size;
+      Send(viewer, piece);
+    }
     // A player that gets the last byte may still seek, so its close does not show that it has left.
     if (IsEndOfTitle(world().titles, part)) stream_ids_by_viewer_.erase(viewer);
   }

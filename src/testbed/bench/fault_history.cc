@@ -26,6 +26,7 @@ bool CausesFailure(const ClusterConfig& cluster, const Fault& fault, std::string
 
 void RecordFault(const Fault& fault, const FaultTarget& target, ValueInterval<Duration> interval,
                  History& history) {
+  if (target.kind == FaultTargetKind::kAccessLinks) return;  // No reservation names them.
   if (fault.action == FaultAction::kSetCapacity) {
     history.shaper_changes.push_back(
         {fault.target, interval.low, fault.capacity->ScaleBy(history.cluster.byte_scale)});

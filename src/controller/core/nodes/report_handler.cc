@@ -63,6 +63,10 @@ void ReportHandler::HandleReport(NodeIndex relay, const pb::StreamReport& report
       if (report.subject_generation() != generation) return;
       entry->unused_plan.reset();
       return replanner_.RequestReplan(id, ReplanReason::kMissedPlan);
+    case pb::REPORT_SLOW_ACCESS:
+      if (report.generation() < entry->revision.min_token_generation) return;
+      return context_.planner.LimitAccessRate(id, Rate(report.access_rate_bps()),
+                                              context_.ledger_time());
     case pb::REPORT_BLOCKED:
       return replanner_.RequestReplan(id, ReplanReason::kBlocked);
     case pb::REPORT_OFF_PLAN:

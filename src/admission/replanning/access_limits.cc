@@ -1,0 +1,78 @@
+#include "admission/replanning/access_limits.h"
+
+#include "protocol/access_limit.h"
+
+namespace wavelength {
+namespace {
+
+// The rest of the link rebuilds the guard time that the viewer has lost.
+constexpr double kMaxLinkFraction = 0.9;
+// A relay sends no more than the link carries, for at most this long until it has the new plan.
+constexpr Duration kMaxCommitDelay = 400ms;
+
+// The renditions that the client's own statements permit.
+void RestoreRenditions(PlannedStream& stream) { std::ignore = SetPlayableRenditions(stream); }
+
+}  // namespace
+
+void AccessLimits::SetLimit(StreamId id, Rate rate) {
+  StreamTableEntry& entry = streams_.GetEntry(id);
+  PlannedStream& stream = *entry.stream;
+  // A link that the stream shares with others may have caused the delay.
+  const auto is_congested = [&](const Claim& claim) {
+    return ledger_.now() < claim.resource->budget.congested_until ||
+           claim.resource->FindOvercommitment() > 0;
+  };
+  if (!entry.is_playing ||
+      std::ranges::any_of(ledger_.ListPrimaryClaims(stream.reservation), is_congested)) {
+    return;
+  }
+  Limit& limit = limits_[id];
+  expiries_.erase({limit.expiry, id});
+  limit = {rate, ledger_.now() + kAccessLimitLifetime};
+  expiries_.emplace(limit.expiry, id);
+
+  RestoreRenditions(stream);
+  auto& [best, lowest] = stream.renditions;
+  while (best < lowest && stream.GetCurveRate(best) > rate.ScaleBy(kMaxLinkFraction)) ++best;
+  entry.is_degraded = IsDegraded(stream);
+  if (stream.reservation.rendition() < best) exceeding_ids_.push_back(id);
+}
+
+void AccessLimits::SelectStreams(std::vector<StreamId>& ids) {
+  while (!expiries_.empty() && expiries_.begin()->first <= ledger_.now()) {
+    const StreamId id = expiries_.extract(expiries_.begin()).value().second;
+    limits_.erase(id);
+    if (streams_.Find(id) == nullptr) continue;
+    StreamTableEntry& entry = streams_.GetEntry(id);
+    RestoreRenditions(*entry.stream);
+    entry.is_degraded = IsDegraded(*entry.stream);
+  }
+  for (const StreamId id : std::exchange(exceeding_ids_, {})) {
+    if (streams_.Find(id) != nullptr) ids.push_back(id);
+  }
+}
+
+bool AccessLimits::EnforceLimit(ReportedStream& reported) {
+  const PlannedStream& stream = *reported.stream;
+  const auto limit = limits_.find(stream.id);
+  if (limit == limits_.end() || stream.reservation.rendition() >= stream.renditions.best)
+    return false;
+  if (!reported.CanChangeSchedule()) return true;
+  // The relay is behind the schedule, so an earlier keyframe is still unsent.
+  PlaybackPosition position = reported.position;
+  position.min_switch_offset =
+      std::min(position.min_switch_offset, position.offset + limit->second.rate * kMaxCommitDelay);
+  for (const SendOptions& schedule :
+       {SendOptions(), kDowngradeOptions, SendOptions{kMinGuardTime}}) {
+    if (placer_.PlanRendition(stream, position, stream.renditions.best, {Priority::kUrgent},
+                              schedule))
+      continue;
+    reported.RecordChange(pb::CAUSE_CAPACITY_DROP);
+    reported.change->plan_option = "slow_access_link";
+    break;
+  }
+  return true;
+}
+
+}  // namespace wavelength
