@@ -133,9 +133,10 @@ We expected late acknowledgements. The traces showed links that really were slow
 | Timestamps must cover the time; most slots must be slow | The same stops | 27% | 0 |
 | | None, four runs | 31, 35, 46, 50% | 0, 1, 10, 8 |
 | And withheld time is excused | None, six runs | 0 to 19% | 0 |
+| The last build | The same stops as at first | 22% | 0 |
 
 - **Withheld time** is the lateness of the node's own wakeups, which come every 5 ms in a measurement. Only a shortfall beyond it is a drop. In the six false limits that we read, slots were up to 69 ms long.
-  The host never again stole over 40%, so the last row does not repeat the hardest condition.
+  The host never again stole over 40%, so the last rows do not repeat the hardest condition.
 - **Its cost.** Waiting behind other threads counts too, though it stops no shaper. With three clusters on six cores, real drops took 1.4, 1.7 and 2.4 s. So wakeups under 4 ms late do not count, and nothing excuses a queue that
   stays above 40 ms.
 - **Failed: requiring more submitted than delivered.** An origin submits only what its sockets take, so a real drop took 1.02 s. A queue of 20 ms now suffices instead.
@@ -226,7 +227,8 @@ B the limits on excused time, and C the padding's last round trip. Cells are det
 | `takeover` of `origin1`, `origin3`, `ingress3`, `egress3` | Cleared in 0.38 to 0.61 | | | | |
 | `idle_drop` of the same | No violation | | | No violation | |
 
-Every run with stalls had load processes that were 0.24 s late or more. We did not trace those stalls, and did not repeat `both_directions`, `egress10_drop` or `undeclared_one_path`. The fault matrix did not run.
+Every run with stalls had load processes that were 0.24 s late or more. We did not trace those stalls. Alone and on the last build, `both_directions` had 0.62/0.63 and 1.8%, `egress10_drop` 0.32/0.46 and 2.0%, and
+`undeclared_one_path` on `rural` 0.39/0.51 and 0.6%, all without a stall. The fault matrix did not run.
 
 The `real_time` tests ran twice, three at a time. In the first run, a relay's failures stalled viewers while the load processes were 0.8 s late. The second found the relay that reached no origin. It also found a test
 that required a decision to take at least 240 ms on `rural`, which was the least time through a controller; through a relay that is 220 ms.
@@ -242,4 +244,5 @@ benchmarks/drop_matrix --network regional --jobs 3 steady_profile    # ten minut
 2. Slow start: let the package set `initcwnd 40`, or grow the window with filler while the relay waits for the decision, which gains one round trip.
 3. A limit that is 3 to 5% too high is never corrected, because a measurement of 500 ms cannot show so small a drop.
 4. The `capacity` thread takes about 2% of a core in every node, half of it in the kernel, for 50 wakeups and 100 datagrams a second. No function has over 4% of that, so only fewer slots would lower it.
-5. A policer with a large bucket passes proofs, and a shared link has no loss signal. A route that grows by over 20 ms on all paths can look like a drop.
+5. With all nodes running for 4 ms of every 200, no node's link got a limit, but the leader still logged 119 changes for a drop, presumably from late delivery. That case of `test_cpu_shortage.py` remains an expected failure.
+6. A policer with a large bucket passes proofs, and a shared link has no loss signal. A route that grows by over 20 ms on all paths can look like a drop.
