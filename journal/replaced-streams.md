@@ -13,8 +13,8 @@ In a full region, 259 of 400 viewers who stopped and played again 50 ms later we
 | A stop leaves a credit for its viewer's next play | The old stream is lost if the play is refused, and credits need their own log records |
 | **End the old stream as a pending change, plan the new one, and log both in one batch** | Chosen |
 
-The old stream's hold is only what it had beyond the new one, and an abort restores it. An ordinary admission is rolled back if it no longer fits when its batch is durable. That would leave this
-viewer with neither stream, so a replacement is checked only when its batch is sealed, like a seek. The checker requires both records to be adjacent in one batch.
+The old stream's hold is only what it had beyond the new one, and an abort restores it. An ordinary admission is rolled back if it no longer fits when its batch is durable. That can leave this
+viewer with neither stream, so the first version checked a replacement only when its batch was sealed. That narrowed P1, so it is now rolled back too, and planned again as an ordinary play. The checker requires both records to be adjacent in one batch.
 
 A stream at its title's end has only its floor left, because the rest of its schedule is past. So taking its capacity is not enough: the play also precedes the queue, and may start in a lower rendition.
 For the same reason the library keeps an ended stream for 3 s, unless its player is closed.

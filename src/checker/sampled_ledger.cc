@@ -241,8 +241,6 @@ void SampledLedger::ApplyStreamRecord(const pb::StreamRecord& record) {
   if (previous) return;
   CheckAdmission(record, claims);
   if (record.cause() != pb::CAUSE_PLAY && record.cause() != pb::CAUSE_DEQUEUE) return;
-  // Like a seek, a replacement must fit when it is logged, and is not rolled back afterwards.
-  if (record.replaced_stream_id() != 0) return;
   for (const Claim& claim : claims) {
     if (claim.failed_node) continue;
     std::optional<Duration>& time = changes_[claim.resource].confirmation_time;

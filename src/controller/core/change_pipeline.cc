@@ -287,11 +287,8 @@ void ChangePipeline::AppendToLog(StreamId id) {
 }
 
 void ChangePipeline::CommitChange(StreamId id) {
-  // A rollback would leave the viewer of a replaced stream with neither, so that admission stands
-  // like a seek.
-  if (const PendingChange& change = *pending_.at(id); change.is_admission &&
-                                                      change.change.replaced_stream_id == 0 &&
-                                                      !IsAdmissionValid(id, change)) {
+  if (const PendingChange& change = *pending_.at(id);
+      change.is_admission && !IsAdmissionValid(id, change)) {
     return RollBackAdmission(id);
   }
   const std::unique_ptr<PendingChange> pending = ExtractChange(id);

@@ -8,10 +8,12 @@ namespace {
 class StaleAdmissionTest : public ::testing::Test {
  protected:
   // Starts a play whose record is in the append that the store does not answer.
-  CallId StartPlayInPendingAppend(StreamId id) {
+  CallId StartPlayInPendingAppend(StreamId id, StreamId replaced_id = 0) {
     while (leader_.append) shard_.RunFor(1ms);
     shard_.has_quorum = false;
-    const CallId call = shard_.StartCall(MakePlayCall(id));
+    StreamCall play = MakePlayCall(id);
+    play.replaced_stream_id = replaced_id;
+    const CallId call = shard_.StartCall(play);
     shard_.RunFor(10ms);
     EXPECT_TRUE(leader_.append && leader_.append->records_size() > 0);
     return call;
@@ -43,6 +45,20 @@ TEST_F(StaleAdmissionTest, APausePrecedesTheAdmissionsThatAreCheckedWithoutItsBa
     if (record.has_stream()) ids.push_back(record.stream().stream_id());
   }
   EXPECT_EQ(ids, (std::vector<StreamId>{1, 2, 1, 3}));
+}
+
+TEST_F(StaleAdmissionTest, ReplacementThatWaitsThroughADropIsRefused) {
+  ASSERT_FALSE(shard_.ExecuteCall(MakePlayCall(1)).problem);
+  const CallId appended = StartPlayInPendingAppend(2, /*replaced_id=*/1);
+  DropLinks();
+  shard_.RunFor(400ms);
+  shard_.has_quorum = true;
+
+  EXPECT_EQ(GetReason(shard_.WaitForReply(appended)), ProblemReason::kNoCapacity);
+  shard_.RunFor(100ms);
+  EXPECT_EQ(leader_.CountChanges(pb::CAUSE_ROLLBACK), 1);
+  EXPECT_EQ(CountStreams(0), 0);
+  EXPECT_EQ(CountStreams(1), 0);
 }
 
 TEST_F(StaleAdmissionTest, PlaysThatWaitThroughADropAreRefused) {
