@@ -1,7 +1,9 @@
 #include "simulation/history_check.h"
 
 #include <algorithm>
+#include <map>
 
+#include "checker/audit_index.h"
 #include "checker/checker.h"
 #include "checker/segment_playout.h"
 #include "simulation/fault_intervals.h"
@@ -25,12 +27,95 @@ std::vector<ViolationKind> ListExcusedKinds(const SimulationPlan& plan) {
   using enum ViolationKind;
   if (plan.has_overlapping_faults)
     return {kStall, kLateFailover, kLateRenegotiation, kLateQueueReply};
-  std::vector<ViolationKind> kinds;
   if (!SupportsTimeBounds(plan.scenario.network))
-    kinds = {kStall, kLateFailover, kLateRenegotiation};
-  // The stated wait allows for one failed server, and a poll can meet both a relay and the leader.
-  if (plan.has_correlated_faults) kinds.push_back(kLateQueueReply);
-  return kinds;
+    return {kStall, kLateFailover, kLateRenegotiation};
+  return {};
+}
+
+// The stated wait allows for one failed server, and a poll can meet both a relay and the leader.
+// Extends each wait that overlaps the failure of a group with the leader by the documented delay.
+void ExtendQueueDeadlines(const Scenario& scenario, std::vector<ViewerEvent>& events) {
+  constexpr Duration kMaxQueueReplyDelay = 1s;
+  const auto outages = ListFaultIntervals(scenario, [](const Fault& fault) {
+    return fault.target.starts_with("controller-leader") && !IsRecoveryAction(fault.action);
+  });
+  for (ViewerEvent& event : events) {
+    const auto overlaps_wait = [&](const ValueInterval<Duration>& outage) {
+      return outage.low <= event.time + Duration(event.value) && event.time <= outage.high;
+    };
+    if (event.kind == ViewerEventKind::kQueued && std::ranges::any_of(outages, overlaps_wait))
+      event.value += kMaxQueueReplyDelay.count();
+  }
+}
+
+// Whether `failure` resets no connection, so that only a timeout reveals it to a viewer.
+bool IsSilentFailure(const Scenario& scenario, const NodeFailure& failure) {
+  return !failure.lacks_only_origins &&
+         std::ranges::any_of(scenario.faults, [&](const Fault& fault) {
+           using enum FaultAction;
+           return fault.time == failure.start &&
+                  (fault.action == kPause || fault.action == kIsolate ||
+                   fault.action == kPowerLoss);
+         });
+}
+
+// For each HLS viewer, the disjoint intervals in which a request waited for a silent relay. Each
+// ends kFailoverBound after the viewer's next request. See RecordSegmentRequest.
+std::map<int64_t, std::vector<ValueInterval<Duration>>> ListBlockedIntervals(
+    const Scenario& scenario, const History& history) {
+  std::map<int64_t, std::vector<const ViewerEvent*>> requests_by_viewer;
+  for (const ViewerEvent& event : history.viewer_events) {
+    if (event.kind == ViewerEventKind::kCallConnected)
+      requests_by_viewer[event.viewer].push_back(&event);
+  }
+  std::map<int64_t, std::vector<ValueInterval<Duration>>> intervals_by_viewer;
+  for (const auto& [viewer, requests] : requests_by_viewer) {
+    auto& intervals = intervals_by_viewer[viewer];
+    for (size_t index = 0; index < requests.size(); ++index) {
+      const ViewerEvent& request = *requests[index];
+      const Duration next_time =
+          index + 1 < requests.size() ? requests[index + 1]->time : history.duration;
+      for (const NodeFailure& failure : history.failures) {
+        const Duration start = std::max(request.time, failure.start);
+        if (failure.node != request.detail || !IsSilentFailure(scenario, failure) ||
+            start > std::min(next_time, failure.end.value_or(next_time))) {
+          continue;
+        }
+        if (intervals.empty() || intervals.back().high < start) intervals.push_back({start, start});
+        intervals.back().high = next_time + kFailoverBound;
+      }
+    }
+  }
+  return intervals_by_viewer;
+}
+
+// Removes the stalls that lie within a blocked interval of their viewer, and exempts the
+// disconnections in such an interval from the failover bound.
+void ExcuseBlockedSegmentPlayers(const Scenario& scenario, History& history) {
+  using enum ViewerEventKind;
+  auto intervals_by_viewer = ListBlockedIntervals(scenario, history);
+  const auto is_blocked = [&](int64_t viewer, Duration start, Duration end) {
+    return std::ranges::any_of(intervals_by_viewer[viewer], [&](const auto& interval) {
+      return interval.low <= start && end <= interval.high;
+    });
+  };
+  std::vector<ViewerEvent>& events = history.viewer_events;
+  std::vector<ViewerEvent> checked_events;
+  for (auto event = events.begin(); event != events.end(); ++event) {
+    if (event->kind == kCallConnected) continue;
+    if (event->kind == kStalled) {
+      const auto end = std::find_if(event + 1, events.end(), [&](const ViewerEvent& later) {
+        return later.viewer == event->viewer &&
+               (StartsPlayout(later.kind) || StopsPlayout(later.kind));
+      });
+      const Duration end_time = end == events.end() ? history.duration : end->time;
+      if (is_blocked(event->viewer, event->time, end_time)) continue;
+    }
+    if (event->kind == kDisconnected && is_blocked(event->viewer, event->time, event->time))
+      event->detail = kReplanDetail;
+    checked_events.push_back(std::move(*event));
+  }
+  events = std::move(checked_events);
 }
 
 Duration GetFailoverTarget(const Scenario& scenario) {
@@ -82,6 +167,9 @@ void CheckTargets(const Scenario& scenario, const HistoryReport& report, Simulat
 HistoryReport CheckRecordedHistory(const SimulationPlan& plan, History history,
                                    SimulatedWorld& world) {
   history.viewer_events = world.viewer_events;
+  if (plan.has_correlated_faults) ExtendQueueDeadlines(plan.scenario, history.viewer_events);
+  if (world.model.excuses_segment_player_stalls)
+    ExcuseBlockedSegmentPlayers(plan.scenario, history);
   history.viewer_events.push_back({.time = history.measurement_window.high,
                                    .viewer = -1,
                                    .kind = ViewerEventKind::kPlayedBytes,

@@ -17,6 +17,14 @@ constexpr Duration kRequestGap = 100ms;
 // As in SegmentRedirector.
 constexpr Duration kPlanRetryDelay = 500ms;
 
+// Tells CheckRecordedHistory which relay `viewer` awaits from `time` on, if one may fall silent.
+void RecordSegmentRequest(SimulatedWorld& world, Duration time, int64_t viewer,
+                          const std::string& relay) {
+  if (!world.model.excuses_segment_player_stalls) return;
+  world.viewer_events.push_back(
+      {.time = time, .viewer = viewer, .kind = kCallConnected, .detail = relay});
+}
+
 }  // namespace
 
 SegmentPlayerProcess::SegmentPlayerProcess(SimulatedWorld& world, SimulatedHost& host,
@@ -99,8 +107,7 @@ void SegmentPlayerProcess::HandleDecision(const StreamReply& reply) {
     }
     return SendCall({.kind = StreamCallKind::kGet, .stream_id = id});
   }
-  RecordEvent({ReadTime(), viewer_, id, kAdmitted, latency,
-               world().model.excuses_segment_player_stalls ? 1 : 0});
+  RecordEvent({ReadTime(), viewer_, id, kAdmitted, latency});
   SegmentPlayout::Options options{viewer_,
                                   id,
                                   {},
@@ -127,6 +134,7 @@ void SegmentPlayerProcess::RequestSegment() {
                         .stream_id = play_call().stream_id,
                         .client_position = ClientPosition{.is_playing = false},
                         .segment_index = playout_->next_segment_index()};
+  RecordSegmentRequest(world(), ReadTime(), viewer_, redirectors_[0]);
   redirect_socket_ = SendRequest(redirectors_[0], ViewerCallMessage{call}, kFirstByteTimeout,
                                  std::bind_front(&SegmentPlayerProcess::HandleRedirect, this));
 }
@@ -147,6 +155,7 @@ void SegmentPlayerProcess::HandleRedirect(const SimulatedMessage* response) {
   const bool reuses_connection =
       std::exchange(has_idle_connection_, false) && relay_ == reply.relay;
   relay_ = reply.relay;
+  RecordSegmentRequest(world(), ReadTime(), viewer_, relay_);
   media_socket_ = Connect(
       relay_, reuses_connection ? ConnectionSetup::kKeptAlive : ConnectionSetup::kHandshake);
   Send(media_socket_, MediaRequest{.stream_id = reply.stream_id,
