@@ -315,6 +315,39 @@ TEST_P(DropPhaseTest, ADeepDropIsMeasuredWithin600Ms) {
   EXPECT_NEAR(estimator_.limit() / capacity_, 1, 0.01);
 }
 
+TEST_P(DropPhaseTest, ADropJustBelowALowSteadyDemandIsMeasuredWithinASecond) {
+  StartLoad(400_Mbps, 200_Mbps);
+  RunFor(kSlotTime * GetParam());
+  capacity_ = 380_Mbps;
+  RunFor(1s);
+  EXPECT_NEAR(estimator_.limit() / kLinkRate, 0.38, 0.01);
+}
+
+TEST_P(DropPhaseTest, ADeepDropOfBothDirectionsIsMeasuredWithinASecond) {
+  StartLoad(kUsableRate, 900_Mbps);
+  RunFor(kSlotTime * GetParam());
+  capacity_ = 200_Mbps;
+  has_reverse_queue_ = has_queued_acknowledgements_ = true;
+  RunFor(1s);
+  EXPECT_NEAR(estimator_.limit() / kLinkRate, 0.2, 0.04);
+}
+
+TEST_F(CapacityEstimatorTest, ASecondDropHasALongerHoldDownUnlessItIsDeep) {
+  StartLoad(900_Mbps, 50_Mbps);
+  for (const Rate second_capacity : {600_Mbps, 100_Mbps}) {
+    RunFor(30s);
+    for (const Rate capacity : {600_Mbps, second_capacity}) {
+      ASSERT_EQ(estimator_.limit(), kLinkRate);
+      capacity_ = capacity;
+      RunFor(3s);
+      ASSERT_NEAR(estimator_.limit() / capacity, 1, 0.01);
+      capacity_ = kLinkRate;
+      RunFor(10s);
+    }
+    EXPECT_EQ(estimator_.limit() == kLinkRate, second_capacity == 100_Mbps);
+  }
+}
+
 TEST_F(CapacityEstimatorTest, AFlappingLinkKeepsItsLowerLimit) {
   StartLoad(kUsableRate, 500_Mbps);
   for (const Duration half_period : {1s, 2s, 3s, 7s}) {
@@ -327,7 +360,7 @@ TEST_F(CapacityEstimatorTest, AFlappingLinkKeepsItsLowerLimit) {
     }
     EXPECT_LE(change_count, 3) << ToSeconds(half_period);
     capacity_ = kLinkRate;
-    RunFor(45s);
+    RunFor(15s);
     EXPECT_EQ(estimator_.limit(), kLinkRate);
   }
 }

@@ -1,6 +1,7 @@
 #include "simulation/simulation.h"
 
 #include <gmock/gmock.h>
+#include <gtest/gtest-spi.h>
 
 #include "simulation/random_plan.h"
 
@@ -205,6 +206,47 @@ TEST(SimulationTest, FiveShardsQueueNoPlayOnLinksWithRoomWhileHostsLoseCpuTime) 
   EXPECT_GT(result.admitted_count, 750);
   EXPECT_EQ(result.report.queued_count, 0);
   EXPECT_THAT(result.limited_shared_links, testing::IsEmpty());
+}
+
+// An expected failure: plays wait for the exchange of an origin's shares. About half of the seeds
+// queue a play, so the test stops at the first that does.
+TEST(SimulationTest, FiveShardsQueueNoPlayOnOriginsThatFillWithinSeconds) {
+  constexpr std::string_view kScenario = R"(
+      duration_s = 6
+      byte_scale = 0.0625
+      network = {backbone_rtt_ms = 10, access_rtt_ms = 20}
+      catalog = {title_count = 12, duration_s = [300, 600], mean_rate = "1.3 Mb/s"}
+      topology = {origin_count = 4, relay_count = 10, region_count = 5, site_count = 2, shard_count = 5}
+      admission = {max_cache_fraction = 0}
+      load = {plays_per_second = 150})";
+  SimulationPlan plan{ParseScenario(kScenario, {}).value()};
+  plan.max_steal_fraction = 0.5;
+  int64_t queued_count = 0;
+  for (uint64_t seed = 1; seed <= 20 && queued_count == 0; ++seed) {
+    SCOPED_TRACE(seed);
+    plan.scenario.seed = seed;
+    const SimulationResult result = RunSimulation(plan).value();
+    EXPECT_THAT(result.violations, testing::IsEmpty());
+    EXPECT_GT(result.admitted_count, 750);
+    EXPECT_THAT(result.limited_shared_links, testing::IsEmpty());
+    queued_count = result.report.queued_count;
+  }
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(queued_count, 0), "queued_count");
+}
+
+TEST(SimulationTest, ASilentRelayExcusesOnlyTheHlsStallsThatItExplains) {
+  constexpr std::string_view kScenario = R"(
+      duration_s = 50
+      byte_scale = 0.25
+      catalog = {title_count = 4, duration_s = [300, 400], mean_rate = "1.2 Mb/s"}
+      admission = {max_cache_fraction = 0}
+      load = {initial_viewer_count = 9, ramp_s = 2, hls_fraction = 1}
+      fault = [{at_s = 4, action = "pause", target = "relay-0"},
+               {at_s = 12, action = "resume", target = "relay-0"}])";
+  SimulationPlan plan{ParseScenario(kScenario, {}).value()};
+  EXPECT_THAT(RunSimulation(plan).value().violations, testing::IsEmpty());
+  plan.scenario.faults.push_back({20s, FaultAction::kKill, "relays"});
+  EXPECT_THAT(RunSimulation(plan).value().violations, Contains(HasSubstr("stall")));
 }
 
 TEST(SimulationTest, ReportsStallsWhenEveryRelayDies) {
