@@ -85,6 +85,19 @@ A seed's profile is flat. Datagrams no longer flush their receiver, the event qu
 
 The measurement has about 5,100 lines, by a count that gives 6,700 for release 0.3.0 and 9,300 for both mechanisms together. The target of half is missed.
 
+## Proofs from old bytes
+
+Seeds 667 and 869, two of the 700 from 501, overbooked a shared link at `96cbeb5b`, 1.0 and 1.4 s after its drop. Both looked like a measurement that had not expired, but it had, and a false proof had replaced it.
+
+| Seed | Reserved and carried, Mb/s | Cause | Change |
+|---|---|---|---|
+| 667 | 42.6, 17.9 | All origins paused for 1 s, so no slot was reported. The first window after the pause included slots from before it, and was dated back from its newest slot | A gap of more than two slots clears a link's slot history |
+| 869 | 4.7, 4.1 | A simulated origin's count of bytes for a region outlived its restart. When the region's relays returned, it reported all 3.7 MB in one slot. A real origin counts from its own start | The simulated count begins when the process learns of the region |
+
+Dating each window by its oldest slot would also fix 667, but would move every proof by the jitter of the reports. With both changes, seeds 1 to 1,200 pass. 100986 still fails, and 104334 passed already at `96cbeb5b`, without a fix of its cause.
+
+At `96cbeb5b`, seed 869 also never recovered. After the false proof, no relay sent media for the remaining 300 s, although origins answered their reads. The seed no longer reaches that state, and its cause is not traced.
+
 ## Next
 
 1. Report each path's whole delay too, and date its bytes back by it. That would keep a draining queue out of proofs (seed 100986), and steady the limit behind a second queue. Count overdue timestamps as a queue (seed 104334).

@@ -104,6 +104,14 @@ TEST_F(SharedLinkSetTest, SlotsThatLackARunningOriginSetNoLimit) {
   EXPECT_FALSE(links_.HasLimit(kBackbone));
 }
 
+TEST_F(SharedLinkSetTest, SlotsBeforeAPauseOfAllOriginsProveNothingAfterIt) {
+  RunFor(1s, {{{400_Mbps}, {100_Mbps}}});
+  now_ += 1s;
+  RunFor(200ms, {{{40_Mbps}, {10_Mbps}}});
+  EXPECT_GT(GetEstimator(kBackbone).measured(), 75_Mbps);
+  EXPECT_LE(GetEstimator(kBackbone).measured(), 100_Mbps);
+}
+
 TEST_F(SharedLinkSetTest, ReportsThatWaitedForAPausedLeaderProveNothing) {
   RunFor(1s, {{{400_Mbps}, {100_Mbps}}}, /*origin_count=*/2, /*report_delay=*/1s);
   EXPECT_EQ(GetEstimator(kBackbone).measured(), Rate());

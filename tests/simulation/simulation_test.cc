@@ -45,6 +45,21 @@ TEST(SimulationTest, HlsPlayersKeepEveryPromiseThroughADropAndTwoRelayCrashes) {
   EXPECT_EQ(result.report.failover_stall_count, 0);
 }
 
+TEST(SimulationTest, RestartedOriginsProveNoSharedLinkWithTheirEarlierBytes) {
+  constexpr std::string_view kScenario = R"(
+      duration_s = 25
+      catalog = {title_count = 6, duration_s = [300, 400], mean_rate = ["1.2 Mb/s", "2.4 Mb/s"]}
+      link = [{name = "backbone", rate = "80 Mb/s", declared = true}]
+      admission = {max_cache_fraction = 0}
+      load = {initial_viewer_count = 20, plays_per_second = 2}
+      fault = [{at_s = 10, action = "kill", target = "origins"},
+               {at_s = 10, action = "set_capacity", target = "backbone", capacity = "20 Mb/s"},
+               {at_s = 13, action = "restart", target = "origins"}])";
+  const SimulationResult result = RunSimulation({ParseScenario(kScenario, {}).value()}).value();
+  EXPECT_EQ(result.report.violations.GetCount(ViolationKind::kOverbooking), 0);
+  EXPECT_GT(result.admitted_count, 15);
+}
+
 TEST(SimulationTest, PausedViewersKeepTheirStreamsWhileTheyReachNoController) {
   SimulationPlan plan = DrawSimulationPlan(1, FaultProfile::kNone);
   LoadModel& load = plan.scenario.load.value();

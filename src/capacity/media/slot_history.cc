@@ -8,11 +8,16 @@ namespace {
 // A shaper's token bucket lets a window deliver the bytes of this much more time. Counting that
 // time keeps a proof at or below the link's rate.
 constexpr Duration kBucketTime = 2ms;
+// The reports of a shared link date its slots within one slot. A longer gap is of missing slots.
+constexpr Duration kMaxSlotGap = 2 * kSlotTime;
 
 }  // namespace
 
 void SlotHistory::AddSlot(const LinkSlot& slot) {
   const Duration last_delay = slots_.empty() ? 0us : *slots_.front().queue_delay;
+  // A window is dated from its newest slot, so one that spans a gap would count old bytes as new.
+  if (!slots_.empty() && slot.end_time - slot.duration > slots_.front().end_time + kMaxSlotGap)
+    slots_.clear();
   slots_.push_front(slot);
   slots_.front().queue_delay = slot.queue_delay.value_or(last_delay);
   if (slots_.size() > kSlotsPerCycle + 1) slots_.pop_back();

@@ -28,7 +28,9 @@ void SimulatedCapacityDriver::HandleCommand(const pb::NodeCommand& command) {
       if (!is_origin_ || peer.role() != pb::ROLE_RELAY) continue;
       Region& region = regions_[peer.region()];
       region.relays.push_back(&world_.hosts.at(peer.name()));
+      if (region.media != nullptr) continue;
       region.media = GetRoute(*region.relays.back()).media_meter;
+      region.initial_media_size = region.media->ReadDeliveredSize(world_.clock.now());
     }
   }
   core_.SetPeers(peers);
@@ -48,7 +50,7 @@ LinkReading SimulatedCapacityDriver::ReadLink(LinkDirection direction) {
   const Duration time = world_.clock.now();
   LinkReading reading{host_.ReadLocalClock(), GetLink(direction).ReadTotals(time)};
   for (const auto& [name, region] : regions_) {
-    reading.regions[name] = {region.media->ReadDeliveredSize(time),
+    reading.regions[name] = {region.media->ReadDeliveredSize(time) - region.initial_media_size,
                              region.padding.ReadDeliveredSize(time)};
   }
   return reading;

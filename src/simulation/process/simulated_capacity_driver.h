@@ -27,6 +27,8 @@ class SimulatedCapacityDriver final : private CapacityEffects {
   struct Region {
     std::vector<SimulatedHost*> relays;
     PathMeter* media = nullptr;
+    // `media` outlives a restart, whereas a real origin's count begins with its process.
+    Bytes initial_media_size;
     PathMeter padding;
   };
 
