@@ -264,6 +264,23 @@ TEST(SimulationTest, ASilentRelayExcusesOnlyTheHlsStallsThatItExplains) {
   EXPECT_THAT(RunSimulation(plan).value().violations, Contains(HasSubstr("stall")));
 }
 
+// An expected failure: a master playlist names only two relays, and a player requests each segment
+// from one of them, even if a third relay serves its stream.
+TEST(SimulationTest, HlsPlayersDoNotStallWhenBothRelaysOfTheirPlaylistCrash) {
+  constexpr std::string_view kScenario = R"(
+      duration_s = 24
+      byte_scale = 0.25
+      catalog = {title_count = 4, duration_s = [300, 400], mean_rate = "1.2 Mb/s"}
+      topology = {relay_count = 5}
+      admission = {max_cache_fraction = 0}
+      load = {initial_viewer_count = 20, ramp_s = 2, hls_fraction = 1}
+      fault = [{at_s = 4, action = "kill", target = "relay-0"},
+               {at_s = 4, action = "kill", target = "relay-1"}])";
+  const HistoryReport report = RunSimulation({ParseScenario(kScenario, {}).value()}).value().report;
+  const int64_t stall_count = report.violations.GetCount(ViolationKind::kStall);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(stall_count, 0), "stall_count");
+}
+
 TEST(SimulationTest, ReportsStallsWhenEveryRelayDies) {
   SimulationPlan plan = DrawSimulationPlan(1, FaultProfile::kNone);
   plan.scenario.faults = {{8s, FaultAction::kKill, "relays"}};
