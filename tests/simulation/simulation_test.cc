@@ -82,19 +82,20 @@ TEST(SimulationTest, ViewersKeepTheirStreamsWhileTheirHostsLackCpuTime) {
   EXPECT_THAT(RunSimulation(plan).value().violations, testing::IsEmpty());
 }
 
-TEST(SimulationTest, NoStreamIsLostWhileRolesLackCpuTime) {
-  for (uint64_t seed = 1; seed <= 10; ++seed) {
-    const SimulationPlan plan = DrawSimulationPlan(seed, FaultProfile::kStarvation);
-    EXPECT_THAT(RunSimulation(plan).value().violations, testing::IsEmpty()) << "seed " << seed;
-  }
+// Each seed is a test, so that the shards divide them.
+using StarvationTest = testing::TestWithParam<int>;
+TEST_P(StarvationTest, NoStreamIsLostWhileRolesLackCpuTime) {
+  const SimulationPlan plan = DrawSimulationPlan(GetParam(), FaultProfile::kStarvation);
+  EXPECT_THAT(RunSimulation(plan).value().violations, testing::IsEmpty());
 }
+INSTANTIATE_TEST_SUITE_P(Seeds, StarvationTest, testing::Range(1, 11));
 
-TEST(SimulationTest, NobodyStallsWhenAGroupOfNodesFails) {
-  for (uint64_t seed = 1; seed <= 12; ++seed) {
-    const SimulationPlan plan = DrawSimulationPlan(seed, FaultProfile::kCorrelated);
-    EXPECT_THAT(RunSimulation(plan).value().violations, testing::IsEmpty()) << "seed " << seed;
-  }
+using GroupFailureTest = testing::TestWithParam<int>;
+TEST_P(GroupFailureTest, NobodyStalls) {
+  const SimulationPlan plan = DrawSimulationPlan(GetParam(), FaultProfile::kCorrelated);
+  EXPECT_THAT(RunSimulation(plan).value().violations, testing::IsEmpty());
 }
+INSTANTIATE_TEST_SUITE_P(Seeds, GroupFailureTest, testing::Range(1, 13));
 
 TEST(SimulationTest, AFullSharedLinkDoesNotHideAnOriginWithoutCpuTime) {
   constexpr std::string_view kScenario = R"(
