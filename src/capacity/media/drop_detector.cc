@@ -19,6 +19,8 @@ constexpr Duration kTypicalCountingError = 25ms;
 // A measurement ends once its counting error is within kMaxRelativeError of its duration, which the
 // slack of 3% then covers on average. So it takes at least 200 ms.
 constexpr double kMaxRelativeError = 0.05;
+// One segment in a measurement of a slow link. With the envelope's error of 2%, it fits the slack.
+constexpr double kEnvelopeTolerance = 0.005;
 // Once a drop is certain, P3 leaves no more time to make its rate exact.
 constexpr Duration kMaxCertainDropTime = 280ms;
 // A drop that this time does not show is about within the slack, and so overcommits nothing.
@@ -121,6 +123,26 @@ RateFit FitRate(const std::vector<LinkSlot>& slots) {
   return dated_fit.counting_error * 2 <= fit.counting_error ? dated_fit : fit;
 }
 
+// The slope, at the middle of `slots`, of the upper convex hull of their totals. A node counts
+// bytes no sooner than its link has delivered them, so late counts lie below that hull.
+Rate FitUpperEnvelope(const std::vector<LinkSlot>& slots) {
+  std::vector<std::pair<Duration, Bytes>> points(1);
+  for (const LinkSlot& slot : slots) {
+    points.emplace_back(points.back().first + slot.duration, points.back().second + slot.delivered);
+  }
+  const Duration middle_time = points.back().first / 2;
+  std::pair<Bytes, Rate> highest_chord;  // Its total at middle_time, and its slope.
+  for (const auto& [start_time, start_size] : points) {
+    for (const auto& [end_time, end_size] : points) {
+      if (start_time > middle_time || end_time <= middle_time) continue;
+      const Rate slope = std::max(end_size - start_size, 0_B) / (end_time - start_time);
+      highest_chord =
+          std::max(highest_chord, {start_size + slope * (middle_time - start_time), slope});
+    }
+  }
+  return highest_chord.second;
+}
+
 }  // namespace
 
 bool DropDetector::TrackQueue(const LinkSlot& slot) {
@@ -167,7 +189,8 @@ std::optional<Rate> DropDetector::AddSlot(const LinkSlot& slot, const SlotHistor
                             has_proven_demand ? kTypicalCountingError : kMinCountingError);
   if (bound && *bound < limit.ScaleBy(kUsableGoodputFraction) &&
       (!has_proven_demand || HasLongBacklog(limit))) {
-    measurement_ = {history.ComputeMeanRate(window_start_time)};
+    measurement_ = {history.ComputeMeanRate(window_start_time),
+                    history.ListSlots(window_start_time)};
   }
   return std::nullopt;
 }
@@ -201,14 +224,22 @@ std::optional<Rate> DropDetector::EvaluateMeasurement(Rate limit) {
       fit.rate < min_healthy_rate.ScaleBy(1 - error) &&
       (is_exact || duration >= kMaxCertainDropTime);
   if (!is_drop && !is_refuted && duration < kMaxMeasurementTime) return std::nullopt;
-  const Instant end_time = std::exchange(measurement_, std::nullopt)->slots.back().end_time;
+  Measurement measurement = *std::exchange(measurement_, std::nullopt);
+  const Instant end_time = measurement.slots.back().end_time;
   // The next suspicion must not count the padding that has tested a loss.
   if (is_drop || has_loss_) busy_start_time_ = end_time;
   if (!is_drop) return std::nullopt;
   // A limit that is too high by more than the slack leaves the link overcommitted, and one that is
   // too low only rises after a test. So an uneven count lowers the result by its likely error.
   const double margin = ToSeconds(fit.counting_error - kMinCountingError) / ToSeconds(2 * duration);
-  return fit.rate.ScaleBy(1 - std::min(margin, kMaxRelativeError));
+  const Rate rate = fit.rate.ScaleBy(1 - std::min(margin, kMaxRelativeError));
+  if (!measurement.slots.front().submitted || HasReverseDelayChanged(measurement.slots))
+    return rate;
+  // Acknowledgements that are late at the start of the measurement raise the fit by up to 6%.
+  std::ranges::copy(measurement.slots, std::back_inserter(measurement.suspicion_slots));
+  const Rate max_rate =
+      FitUpperEnvelope(measurement.suspicion_slots).ScaleBy(1 + kEnvelopeTolerance);
+  return std::clamp(max_rate, std::min(rate, fit.rate.ScaleBy(1 - kMaxRelativeError)), rate);
 }
 
 bool DropDetector::HasLongBacklog(Rate limit) const {

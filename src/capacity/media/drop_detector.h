@@ -31,6 +31,7 @@ class DropDetector {
  private:
   struct Measurement {
     Rate suspected_rate;
+    std::vector<LinkSlot> suspicion_slots;  // They precede `slots`.
     std::vector<LinkSlot> slots;
   };
 

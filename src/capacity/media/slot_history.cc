@@ -59,6 +59,14 @@ std::optional<Rate> SlotHistory::FindRateBound(Instant start_time, Duration min_
   return bound;
 }
 
+std::vector<LinkSlot> SlotHistory::ListSlots(Instant start_time) const {
+  std::vector<LinkSlot> slots;
+  for (auto slot = slots_.rbegin(); slot != slots_.rend(); ++slot) {
+    if (slot->end_time - slot->duration >= start_time) slots.push_back(*slot);
+  }
+  return slots;
+}
+
 Rate SlotHistory::ComputeMeanRate(Instant start_time) const {
   Bytes size;
   Duration duration{};

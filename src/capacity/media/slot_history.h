@@ -2,6 +2,7 @@
 
 #include <deque>
 #include <optional>
+#include <vector>
 
 #include "base/units.h"
 
@@ -47,6 +48,8 @@ class SlotHistory {
                                     Duration counting_error) const;
   // The mean rate of the slots that began at `start_time` or later, without their withheld time.
   Rate ComputeMeanRate(Instant start_time) const;
+  // Those slots, the oldest first.
+  std::vector<LinkSlot> ListSlots(Instant start_time) const;
   bool lacks_timestamps() const { return !slots_.empty() && slots_.front().lacks_timestamps; }
 
  private:
