@@ -39,10 +39,11 @@ The costs: one read of the media on each origin, and relays cache the new versio
 | 90.4 s | 84.2 s; 5.9 s | 24.2, 24.6, 25.8, 26.1 s | 83.5 s; 3.9 s | 3.46 |
 | 111.0 s | 83.7 s; 28.6 s | 30.0, 31.0, 32.3, 32.5 s | 89.1 s; 30.8 s | 3.41 |
 
-The median is 3.44, **below the target of 3.5**. In the quiet runs the limit is a quarter of the CPU time, 21 s. The parts cost no additional CPU time. The last ends 4% after
+The median is 3.44, below the target of 3.5. In the quiet runs the limit is a quarter of the CPU time, 21 s. The parts cost no additional CPU time. The last ends 4% after
 their mean, because its titles are longer. For about 14% of the time a core did not run ingest; the cluster, which has idle cores beside one process, is the likely
 cause, but that was not measured. A repeat from a copy of the sources took 0.5 to 0.8 s and 0.1 s of CPU time.
-One run with 40 titles gave 3.42 (205.7 and 60.2 s, with 41 s of steal in each).
+On an idle machine, with other cores for the cluster, **three runs gave 3.62, 3.65 and 3.66**, and the repeats took 0.3 to 0.4 s.
+One run with 40 titles and the shared cores gave 3.42 (205.7 and 60.2 s, with 41 s of steal in each).
 
 ## Other inputs
 

@@ -97,5 +97,5 @@ relays, so the poll got `queued` up to 0.4 s late, and the next poll's hedge was
 
 1. **Nearly every play of a backlog hedges once**, because a client cannot tell a relay that queues its call from one that is cut off. A `102 Processing` from a relay
    that has queued the call would halve the handshakes.
-2. **Seeks.** A spare connection to the stream's relay would make a seek 44 ms instead of 84 on `regional`, for a second handshake and descriptor for each viewer. Opening
-   it only after a viewer's first seek would serve scrubbing at little cost.
+2. **Seeks in the simulation** still open a connection. Real ones use the media connection, which needs no second descriptor and has left slow start: in `startup.toml` their p50 fell from about 255 to 92 ms,
+   together with the changes of the pacing. A spare connection was the other option, and would have cost a handshake for each viewer.

@@ -150,6 +150,8 @@ We expected late acknowledgements. The traces showed links that really were slow
 Padding goes to near peers, so it was acknowledged up to 60 ms sooner than the media that it displaced during a measurement. It now counts later by the difference of the two mean round trips.
 `origin3_drop` on `regional` went from +6.1% to -0.3%, and `egress3_drop` on `rural` from -5.6% and a later false increase of 12% to -2.2%. Selective acknowledgements and short segments were not the cause.
 With a mean over the last megabyte of padding, `origin3_drop` on `rural` was still 4.5 and 6.0% too high, because relays had pulled that padding. With the round trip of the last slot it was 0.5 and 0.1% (seeds 1 and 2).
+Acknowledgements that are late at the start of a measurement raise a least-squares fit too. That failed the black-box test of an origin's drop to 22 Mb/s in 3 of 31 runs. A count can only lag, so the limit is now capped by
+the slope of the counts' upper convex hull. On 30 recorded drops the errors were -6.2 to +4.8% for the fit, -2.5 to +3.6% for the hull, and -2.3 to +2.0% for the hull with the suspicion's slots. All 40 further runs passed, with errors of -2.9 to +3.6%.
 A queue of the opposite direction also delays acknowledgements, so a fit is dated back by it if that halves its error. Only a unit test shows that gain, from -21% to under 3%, because scaled links let acknowledgements pass.
 
 ## Loss, and blocked UDP
