@@ -47,6 +47,7 @@ export class PlayerView {
     this.#seekBar = new SeekBar(title.duration_s, (seconds) => {
       this.#positionSeconds = seconds;
       this.#session?.seekToPosition(seconds);
+      this.#refreshControls(); // The bookmark must not lag the time that the seek bar shows.
     });
     this.#positionSeconds = this.#seekBar.clampPosition(bookmark.positionSeconds);
     this.#audioMenu = fillAudioMenu(title, bookmark.audio);
