@@ -51,7 +51,10 @@ class OriginServerTest : public DataNodeTest {
   // An empty `payload` expects a refusal.
   void ExpectReply(ReadId id, const std::string& payload) {
     ReadReplyFrame frame{};
-    ASSERT_TRUE(ReceiveBytes({reinterpret_cast<char*>(&frame), sizeof(frame)}));
+    // A read that waits for the pacer can get keepalives before its reply.
+    do {
+      ASSERT_TRUE(ReceiveBytes({reinterpret_cast<char*>(&frame), sizeof(frame)}));
+    } while (frame.id == kKeepaliveReadId && frame.size == 0);
     EXPECT_EQ(frame.id, id);
     EXPECT_EQ(frame.status, payload.empty() ? ReadStatus::kUnavailable : ReadStatus::kOk);
     std::string received_payload(frame.size, '\0');
