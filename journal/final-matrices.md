@@ -21,7 +21,7 @@ Commit `a35f4fe`, `byte_scale` 1/16, six cases at a time in random order, in six
 | `rural` | `store_pause` | 2 | |
 
 All but the first three ran again on `ddaae1a`, the drop cases at most two at a time and the fault cases four. None had a violation or a suspension. We infer that ramps which coincided had
-[lacked CPU time](bug-cpu-shortage.md), but the code had changed too, and the first runs' logs were not kept.
+[lacked CPU time](bugs/cpu-shortage.md), but the code had changed too, and the first runs' logs were not kept.
 
 | Other missed target | `regional` | `rural` |
 |---|---|---|
@@ -78,7 +78,7 @@ and `egress10`'s `drop`, `two_drops`, `new_streams`, `takeover`, `relay_kill` an
 | `regional` | `egress3_drop_512k` | `estimate_error` 0.056, `quality_removal_ratio` 1.788 |
 | `rural` | `egress3_kill_512k` | `failover_stall` 1 |
 | `regional` | `egress3_drop_1024k` | `estimate_error` 0.058 |
-| `rural` | `egress10_idle_drop` | **P1:** [21.62 Mb/s reserved on 21.52](bug-high-estimate-overbooks-egress.md) |
+| `rural` | `egress10_idle_drop` | **P1:** [21.62 Mb/s reserved on 21.52](bugs/high-estimate-overbooks-egress.md) |
 
 ## What the fixes cost
 
@@ -92,4 +92,4 @@ shorter startups and seeks, and excludes the two later fixes of delayed locates.
 | Relays | 2.38/2.42/2.35 | 2.39/2.51/2.46 |
 
 On `ddaae1a`, a full shared link on `regional` plays about 2 points less than on `6c641fa`: 85.8 to 86.2% if declared, against 88%, and 82.6 to 85.1% if not, against 85%. On `rural`, `declared_burst` misses its 85% with 84.4%.
-There `declared_burst`, `declared_ramp` and `undeclared_burst` also logged 15, 2 and 10 changes for a drop, although no link dropped; none had a violation, and [later runs](bug-probe-scatter-lowers-limit.md) show the likely causes. Those eight runs shared the machine.
+There `declared_burst`, `declared_ramp` and `undeclared_burst` also logged 15, 2 and 10 changes for a drop, although no link dropped; none had a violation, and [later runs](bugs/probe-scatter-lowers-limit.md) show the likely causes. Those eight runs shared the machine.

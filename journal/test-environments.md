@@ -14,7 +14,7 @@
 
 `test_capacity.py` requires that only the dropped link changes its limit. On a virtual machine with up to 46% of steal time, other limits fell by 4 to 12%. We
 suspected the smaller probe headroom or the start bursts. Eight such tests at a time, alternately, had 2, 1 and 4 failures on `0710701`, and 5, 5 and 0 on `9b641e1`.
-So the failures are older than both. A software shaper [lost the time](bug-shaper-loses-late-time.md) in which its core was not running.
+So the failures are older than both. A software shaper [lost the time](bugs/shaper-loses-late-time.md) in which its core was not running.
 
 The fault matrix on `rural` at `b2024b1` ran on the same machine, whose steal time was 4 to 21% when sampled. With seven cases at a time, the load generators were 0.3 to 6.4 s late in all
 but one case, and most cases had violations before their fault. With three at a time, 32 of 36 had none. In each of the others, a relay lowered the limit of a link that had not dropped.

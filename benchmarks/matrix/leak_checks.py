@@ -18,7 +18,7 @@ POOL_KEY = "relay-0/pool_mib"
 MAX_GROWTH_FRACTION = 0.1
 GROWTH_TOLERANCES = {"memory_mib": 2, "descriptor_count": 10, "database_mib": 2, "disk_mib": 64,
                      "heap_mib": 2, "connections_per_100_streams": 2}
-# What one viewer's connection takes; journal/bug-soak-fails-correct-runs.md has the measurements.
+# What one viewer's connection takes; journal/bugs/soak-fails-correct-runs.md has the measurements.
 CONNECTION_COSTS = {
     "controller": {"descriptor_count": 1, "heap_mib": 0.03, "memory_mib": 0.03},
     "relay": {"descriptor_count": 1, "heap_mib": 0.02}}
