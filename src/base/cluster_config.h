@@ -31,9 +31,9 @@ struct TlsConfig {
   // Optional: presented to clients that ask for one of its names, such as browsers.
   std::filesystem::path public_certificate_file;
   std::filesystem::path public_key_file;
-  // etcd refuses the certificates of relays, and only stores can be its members. `init` sets it.
-  // The default suits the certificates of 0.1.1; see journal/role-credentials.md.
-  bool check_store_roles = false;
+  // etcd refuses the certificates of relays, and only stores can be its members.
+  // False is for certificates without the store's authority; see journal/role-credentials.md.
+  bool check_store_roles = true;
   std::filesystem::path revocation_file;  // Optional: the certificates that etcd refuses.
 };
 

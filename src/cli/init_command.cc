@@ -29,7 +29,7 @@ void WarnOfSharedCredentials(const InitOptions& options, const ClusterConfig& co
   }
   if (!config.tls->check_store_roles) {
     PrintDiagnostic(
-        "Warning: without tls.check_store_roles, the certificate that release 0.1.1 gave a "
+        "Warning: with tls.check_store_roles = false, the certificate that release 0.1.1 gave a "
         "relay or an origin can write to the store.\n");
   } else if (config.tls->revocation_file.empty()) {
     PrintDiagnostic(

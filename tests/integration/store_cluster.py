@@ -57,7 +57,8 @@ class StoreCluster:
             cwd=self.directory, check=True, capture_output=True)
         self.tls = ssl.create_default_context(cafile=self.directory / "ca.pem")
         self.tls.load_cert_chain(self.directory / "ca.pem", self.directory / "key.pem")
-        return '[tls]\nca_file = "ca.pem"\ncertificate_file = "ca.pem"\nkey_file = "key.pem"\n'
+        return ('[tls]\nca_file = "ca.pem"\ncertificate_file = "ca.pem"\nkey_file = "key.pem"\n'
+                "check_store_roles = false\n")
 
     def __enter__(self):
         self.start_members(*MEMBERS)

@@ -9,13 +9,14 @@ from api_support import write_trace
 from harness import run_wavelength, wait_until
 from site_support import Site
 
-STORE_KEYS = 'check_store_roles = true\nrevocation_file = "revoked.crl"\n'
+UNCHECKED_ROLES = "check_store_roles = false\n"
 
 
 def write_files_of_previous_release(site):
     (site.directory / "cluster_secret").write_text("one secret for every node\n")
-    site.edit_configuration(
-        lambda text: re.sub(r"(check_store_roles|revocation_file) = .*\n", "", text))
+    site.edit_configuration(lambda text: re.sub(
+        r"(check_store_roles|revocation_file) = .*\n", "", text
+    ).replace("[tls]\n", "[tls]\n" + UNCHECKED_ROLES))
     for directory in (site.directory / "hosts").iterdir():
         for name in ("operator_token", "viewer_key"):
             shutil.copy(site.directory / name, directory)
@@ -81,7 +82,9 @@ def test_retired_relay_keeps_no_access_after_the_upgrade_steps(tmp_path):
 
         assert "whole cluster secret" in run_wavelength("init", site.directory).stderr
         site.install_and_reload()
-        site.edit_configuration(lambda text: text.replace("[tls]\n", "[tls]\n" + STORE_KEYS))
+        # Without the key check_store_roles, the check is on.
+        site.edit_configuration(
+            lambda text: text.replace(UNCHECKED_ROLES, 'revocation_file = "revoked.crl"\n'))
         for name in ("store-0", "store-1", "store-2"):
             site.install_files(name)
             site.restart_node(name)

@@ -33,7 +33,6 @@ void EnableTls(ClusterConfig& config) {
   config.tls = {.ca_file = "ca.pem",
                 .certificate_file = "node.pem",
                 .key_file = "node.key",
-                .check_store_roles = true,
                 .revocation_file = "revoked.crl"};
 }
 
