@@ -210,7 +210,8 @@ class RunningController final : public ControllerServer {
                          .client = peer_client_,
                          .core = core_,
                          .titles = *inputs_.titles,
-                         .statistics = statistics_}};
+                         .statistics = statistics_,
+                         .archive = recorder_.archive()}};
   const SilentRelayChecker relay_checker_{config_,     self_,        monitor_,
                                           reconciler_, peer_client_, inputs_.operator_token};
   ForeignShardMonitor foreign_shards_{log_.etcd(), static_cast<uint32_t>(config_.GetShardCount())};

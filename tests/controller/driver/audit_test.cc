@@ -255,6 +255,22 @@ TEST_F(AuditArchiveTest, RetentionDeletesTheOldestBatches) {
   EXPECT_THAT(ListSequences(archive).front(), testing::AllOf(testing::Gt(850), testing::Le(900)));
 }
 
+TEST_F(AuditArchiveTest, ReportsARetentionThatTheSizeLimitHasShortened) {
+  AuditArchive archive = OpenArchive();
+  const Duration now = kLogStartTime + 1000s;
+  AppendBatches(archive, {1, 1000});
+  EXPECT_EQ(archive.FindShortenedRetention(now), std::nullopt);
+
+  archive.EnforceRetention(now, 1000s);
+  const Duration oldest_age = 1000s - static_cast<int64_t>(ListSequences(archive).front()) * 1s;
+  EXPECT_EQ(archive.FindShortenedRetention(now), oldest_age);
+  EXPECT_EQ(OpenArchive().FindShortenedRetention(now), oldest_age);
+
+  const Duration age = AuditConfig().retention + 900s;
+  archive.EnforceRetention(kLogStartTime + age, age);
+  EXPECT_EQ(archive.FindShortenedRetention(kLogStartTime + age), std::nullopt);
+}
+
 TEST_F(AuditArchiveTest, KeepsTheArchiveOfAReplacedLog) {
   AuditArchive archive = OpenArchive();
   AppendBatches(archive, {1, 20});

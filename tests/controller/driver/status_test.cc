@@ -58,6 +58,17 @@ TEST(ShardReport, WarnsOfANodeWhoseTimestampsGetNoReply) {
   EXPECT_EQ(problems[0].subject, "relay-0");
 }
 
+TEST(ShardReport, WarnsIfTheSizeLimitShortensTheAuditRetention) {
+  ScriptedShard shard;
+  ShardReport report = MakeReport(shard, 0);
+  report.shortened_audit_retention = 270min;
+  const std::vector<ClusterProblem> problems = ListProblems(report);
+  ASSERT_EQ(problems.size(), 1);
+  EXPECT_EQ(problems[0].kind, "audit_size_limit");
+  EXPECT_EQ(problems[0].severity, Severity::kWarning);
+  EXPECT_NE(problems[0].description.find("after 4.5 hours"), std::string::npos);
+}
+
 TEST(ShardReport, StandbyShowsConnectedNodesAsUp) {
   ScriptedShard shard;
   shard.RunFor(1s);

@@ -159,6 +159,19 @@ Status AuditArchive::UpgradeNextIndex() {
   return {};
 }
 
+std::optional<Duration> AuditArchive::FindShortenedRetention(Duration unix_time) const {
+  const std::lock_guard lock(mutex_);
+  if (GetFirstRetainedSequence() == 1 || segments_.empty()) return std::nullopt;
+  Bytes size;
+  for (const auto& segment : std::views::values(segments_)) {
+    size += segment->summary().GetTotalSize();
+  }
+  // A deletion frees one segment, which can exceed its limit by its last batch.
+  const bool is_full = size + GetMaxSegmentSize() * 2 > config_.max_size;
+  const Duration age = unix_time - segments_.begin()->second->summary().min_time;
+  return is_full && age < config_.retention ? std::optional(age) : std::nullopt;
+}
+
 std::vector<SequenceRange> AuditArchive::ListGaps(SequenceRange range) const {
   std::vector<SequenceRange> gaps;
   const std::lock_guard lock(mutex_);
@@ -187,9 +200,13 @@ Status AuditArchive::VisitBatches(const BatchQuery& query,
   return {};
 }
 
+Bytes AuditArchive::GetMaxSegmentSize() const {
+  return std::min(kMaxSegmentSize, config_.max_size / kMinSegmentCount);
+}
+
 bool AuditArchive::IsFull(const AuditSegment::Summary& summary) const {
   return summary.entry_count >= kMaxIndexEntryCount ||
-         summary.GetTotalSize() >= std::min(kMaxSegmentSize, config_.max_size / kMinSegmentCount) ||
+         summary.GetTotalSize() >= GetMaxSegmentSize() ||
          summary.max_time - summary.min_time >=
              std::min(kMaxSegmentDuration, config_.retention / kMinSegmentCount);
 }

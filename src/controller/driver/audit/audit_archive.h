@@ -3,6 +3,7 @@
 #include <atomic>
 #include <functional>
 #include <map>
+#include <optional>
 
 #include "base/cluster_config.h"
 #include "controller/driver/audit/audit_segment.h"
@@ -49,6 +50,9 @@ class AuditArchive {
   // EnforceRetention has deleted the earlier batches, possibly before a restart.
   uint64_t GetFirstRetainedSequence() const { return first_retained_sequence_; }
 
+  // The age of the oldest batch if the size limit has deleted batches within the retention.
+  std::optional<Duration> FindShortenedRetention(Duration unix_time) const;
+
   // The parts of `range` that are missing and that EnforceRetention did not delete.
   std::vector<SequenceRange> ListGaps(SequenceRange range) const;
 
@@ -57,6 +61,7 @@ class AuditArchive {
                       const std::function<bool(const pb::LogBatch&)>& visit) const;
 
  private:
+  Bytes GetMaxSegmentSize() const;
   bool IsFull(const AuditSegment::Summary& summary) const;
   Status StartNewHistory(Duration unix_time);
   Status SaveLogId();

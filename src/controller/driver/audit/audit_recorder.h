@@ -34,6 +34,7 @@ class AuditRecorder {
 
   // Waits briefly for the batches added so far, so that a query sees them. It may lack others.
   const AuditArchive& WaitForArchive();
+  const AuditArchive& archive() const { return archive_; }
   // The first batch from `sequence` on that the archive lacks, and that the store or another
   // controller may have.
   uint64_t FindCompleteEnd(uint64_t sequence) const;

@@ -52,6 +52,7 @@ class ProblemFinder {
     CheckViewers();
     CheckCatalog(report_.catalog);
     CheckPins(report_.pins);
+    CheckAuditRetention();
     std::ranges::stable_sort(problems_, {}, &ClusterProblem::severity);
     return std::move(problems_);
   }
@@ -86,6 +87,14 @@ class ProblemFinder {
     AddFailure("not_admitting", FormatShardName(status_.shard),
                "no leader can write the log, so viewers cannot start, seek or fail over")
         .viewer_count = static_cast<int64_t>(status_.stream_count);
+  }
+
+  void CheckAuditRetention() {
+    if (!report_.shortened_audit_retention) return;
+    AddWarning("audit_size_limit", FormatShardName(status_.shard),
+               fmt::format("audit.max_size deletes events after {:.1f} hours, before the end of "
+                           "audit.retention_s",
+                           ToSeconds(*report_.shortened_audit_retention) / 3600));
   }
 
   void CheckControlNode(const ControlNodeStatus& node) {

@@ -105,6 +105,7 @@ Result<ShardReport> ShardMonitor::GetReport(const ReportQuery& query) {
                      .regions_without_backup = ListRegionsWithoutBackup(*status),
                      .catalog = GetCatalogHealth(*status, query.counts_titles),
                      .statistics = options_.statistics.TakeSnapshot(query.max_viewer_count)};
+  report.shortened_audit_retention = options_.archive.FindShortenedRetention(ReadUnixTime());
   EraseRemovedNodes(report.status);
   WL_RETURN_IF_ERROR(CountRemainingViewers(report));
   report.pins =

@@ -1,5 +1,6 @@
 #pragma once
 
+#include "controller/driver/audit/audit_archive.h"
 #include "controller/driver/core_runner.h"
 #include "controller/driver/status/resource_history.h"
 #include "controller/driver/status/shard_report.h"
@@ -17,6 +18,7 @@ struct ShardMonitorOptions {
   CoreRunner& core;
   const ControllerTitles& titles;
   LogStatistics& statistics;
+  const AuditArchive& archive;
 };
 
 struct ReportQuery {

@@ -47,6 +47,7 @@ struct ShardReport {
   CatalogHealth catalog;
   PinStatus pins;
   LogStatistics::Snapshot statistics;
+  std::optional<Duration> shortened_audit_retention;  // See AuditArchive::FindShortenedRetention.
   // By the egress of a failing node: how many of its changed viewers still use it.
   std::map<std::string, int64_t> remaining_viewer_counts;
 };
