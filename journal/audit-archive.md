@@ -32,3 +32,17 @@ The shard's status was first cached for 200 ms, to protect the core thread from 
 two-shard test then admitted eight streams and read a count of 0; `drain` could have reported an empty
 node in the same way. A caller now always gets a status taken after its call began. Concurrent callers
 share one, and the next waits 20 times as long as the last one took.
+
+## Bytes for each play
+
+The aim is a quarter of about 650. We measured the archive of 132,000 plays in 164 s on separate machines, in which 41% of the streams ended. The index is not counted.
+
+| Content | Bytes for each play |
+|---|---|
+| All batches | 527 |
+| Of these: plays; stops; snapshots; nodes' capacities | 254; 47; about 100; 24 |
+| All batches, with zstd in blocks of 64 KiB; at level 9 in blocks of 256 KiB | 303; 278 |
+| The first of those without any schedule | 195 |
+
+Schedules, IDs and keys are nearly random, so compression alone cannot reach the aim, and was not built. The archive would also have to omit the snapshots and the schedules, but
+`GET /v1/log` is documented to return both, and the checker needs the schedules. `status` now warns when the size limit shortens the retention.
