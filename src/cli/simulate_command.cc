@@ -18,7 +18,7 @@ struct SimulateArguments {
   std::optional<FaultProfile> profile;
   std::optional<NetworkProfile> network;
   std::optional<double> hls_fraction;
-  double max_steal_fraction = 0;
+  StealOptions steal;
   bool prints_trace = false;
   bool prints_json = false;
   SeedSweep sweep{.thread_count = std::thread::hardware_concurrency()};
@@ -56,7 +56,7 @@ Status ExecuteSimulate(const SimulateArguments& arguments) {
       plan.scenario.load->hls_fraction = *arguments.hls_fraction;
     }
     if (!scenario) return plan;
-    plan.max_steal_fraction = arguments.max_steal_fraction;
+    plan.steal = arguments.steal;
     plan.scenario.seed = seed;
     plan.scenario.network = arguments.network.value_or(scenario->network);
     return plan;
@@ -109,9 +109,23 @@ CommandAction ConfigureSimulate(CLI::App& command) {
                   "Set load.hls_fraction in every scenario")
       ->check(CLI::Range(0.0, 1.0));
   command
-      .add_option("--max-steal", arguments->max_steal_fraction,
-                  "Each node loses up to this fraction of its CPU time to its hypervisor")
+      .add_option("--max-steal", arguments->steal.max_fraction,
+                  "Each machine loses up to this fraction of its CPU time to its hypervisor")
       ->check(CLI::Range(0.0, 0.9))
+      ->needs(scenario);
+  command
+      .add_option("--burst-steal", arguments->steal.burst_fraction,
+                  "Each machine loses this fraction for a few seconds, about once a minute")
+      ->check(CLI::Range(0.0, 0.9))
+      ->needs(scenario);
+  command
+      .add_option("--nodes-per-machine", arguments->steal.nodes_per_machine,
+                  "This many origins or relays lose their CPU time together")
+      ->check(CLI::Range(1, 1000))
+      ->needs(scenario);
+  command
+      .add_flag("--steal-from-links", arguments->steal.stops_links,
+                "The links of a machine stop for the same fraction of the time")
       ->needs(scenario);
   command.add_option("--threads", arguments->sweep.thread_count, "Seeds that run in parallel")
       ->check(CLI::Range(1, 1024));

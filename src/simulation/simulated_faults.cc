@@ -42,28 +42,10 @@ void SimulatedFaults::ScheduleStarvation(const Starvation& starvation) {
   }
 }
 
-void SimulatedFaults::StartSteal(double max_fraction) {
-  for (const char* group : {"controllers", "origins", "relays"}) {
-    for (SimulatedHost* host : ListHosts(group))
-      ScheduleSteal(*host, world_.random.DrawUniform(0, max_fraction));
-  }
-}
-
-// Most stops last a few of the hypervisor's time slices, and one in 50 lasts ten times as long.
-void SimulatedFaults::ScheduleSteal(SimulatedHost& host, double fraction) {
-  constexpr double kMeanStopSeconds = 0.006;
-  const double mean_seconds = kMeanStopSeconds * (world_.random.DrawBernoulli(0.02) ? 10 : 1);
-  const Duration stop_time = FromSeconds(world_.random.DrawExponential(mean_seconds));
-  const Duration run_time = FromSeconds(
-      world_.random.DrawExponential(mean_seconds * (1 - fraction) / std::max(fraction, 0.001)));
-  world_.clock.ScheduleAfter(run_time, [this, &host, fraction, stop_time] {
-    if (is_repaired_) return;
-    host.Deschedule();
-    world_.clock.ScheduleAfter(stop_time, [this, &host, fraction] {
-      host.Resume();
-      ScheduleSteal(host, fraction);
-    });
-  });
+void SimulatedFaults::StartSteal(const StealOptions& options) {
+  hypervisor_.emplace(world_, options);
+  for (const char* group : {"controllers", "origins", "relays"})
+    hypervisor_->AddMachines(ListHosts(group), /*is_shared=*/group != std::string("controllers"));
 }
 
 std::vector<SimulatedHost*> SimulatedFaults::ListHosts(const std::string& group) {
@@ -78,7 +60,7 @@ std::vector<SimulatedHost*> SimulatedFaults::ListHosts(const std::string& group)
 }
 
 void SimulatedFaults::RepairAll() {
-  is_repaired_ = true;
+  if (hypervisor_) hypervisor_->EndSteal();
   ResetLinkRates(world_);
   for (const StoreConfig& store : world_.cluster.stores) {
     world_.FindProcess<StoreProcess>(kStoreHostName)->SetMemberFailed(store.name, false);

@@ -7,6 +7,7 @@
 #include "checker/history.h"
 #include "scenario/fault.h"
 #include "simulation/model/world.h"
+#include "simulation/simulated_hypervisor.h"
 #include "simulation/simulation.h"
 
 namespace wavelength {
@@ -21,21 +22,20 @@ class SimulatedFaults {
   // `fault` must satisfy ValidateFault.
   void ApplyFault(const Fault& fault);
   void ScheduleStarvation(const Starvation& starvation);
-  // See SimulationPlan::max_steal_fraction. It lasts until RepairAll.
-  void StartSteal(double max_fraction);
+  // It lasts until RepairAll.
+  void StartSteal(const StealOptions& options);
   void RepairAll();
 
  private:
   std::vector<std::string> SelectNodes(const Fault& fault, const FaultTarget& target);
   void SetCapacity(const Fault& fault, const FaultTarget& target);
   void ApplyToHost(const Fault& fault, SimulatedHost& host);
-  void ScheduleSteal(SimulatedHost& host, double fraction);
   std::vector<SimulatedHost*> ListHosts(const std::string& group);
   void IsolateNode(const Fault& fault, const std::string& node);
 
   SimulatedWorld& world_;
   History& history_;
-  bool is_repaired_ = false;
+  std::optional<SimulatedHypervisor> hypervisor_;
   std::map<std::string, std::string> selected_leaders_;  // By target.
 };
 

@@ -89,7 +89,7 @@ Result<SimulationResult> RunSimulation(const SimulationPlan& plan, std::FILE* tr
     world.clock.ScheduleAt(fault.time, [&] { faults.ApplyFault(fault); });
   }
   for (const Starvation& starvation : plan.starvations) faults.ScheduleStarvation(starvation);
-  if (plan.max_steal_fraction > 0) faults.StartSteal(plan.max_steal_fraction);
+  if (plan.steal.max_fraction > 0 || plan.steal.burst_fraction > 0) faults.StartSteal(plan.steal);
   for (const OperatorAction& action : plan.operator_actions) {
     world.clock.ScheduleAt(action.time, [&] { ExecuteOperatorCommand(world, action.command); });
   }

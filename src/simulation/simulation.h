@@ -30,9 +30,7 @@ struct SimulationPlan {
   Scenario scenario;
   std::vector<OperatorAction> operator_actions;
   std::vector<Starvation> starvations;
-  // Each controller, origin and relay draws the fraction of the time for which its hypervisor stops
-  // it, up to this. Not for a scenario that pauses nodes.
-  double max_steal_fraction = 0;
+  StealOptions steal;  // Not for a scenario that pauses nodes.
   ModelOptions model;
   // Faults overlap, so only the promises without a time bound must hold.
   bool has_overlapping_faults = false;

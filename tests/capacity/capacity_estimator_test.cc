@@ -46,6 +46,7 @@ class CapacityEstimatorTest : public testing::Test {
          .queue_delay = lacks_timestamps_ || is_path_down_ ? std::nullopt : std::optional(delay),
          .timestamp_count = estimator_.is_measuring_drop() ? 4 : 1,
          .withheld_time = withheld_time_,
+         .withheld_fraction = stolen_fraction_,
          .reverse_delay = GetReverseDelay(),
          .has_loss = max_queue_delay_ == 0us && backlog_ > 0_B,
          .lacks_timestamps = lacks_timestamps_});
@@ -97,6 +98,7 @@ class CapacityEstimatorTest : public testing::Test {
   bool has_queued_acknowledgements_ = false;
   Bytes unacknowledged_;
   Duration withheld_time_{};  // In each slot.
+  double stolen_fraction_ = 0;
   Rate demand_;
   Rate media_rate_;
   Duration added_delay_{};
@@ -232,6 +234,47 @@ TEST_F(CapacityEstimatorTest, OnlyAShortfallBeyondTheWithheldCpuTimeIsADrop) {
   capacity_ = 300_Mbps;
   EXPECT_LE(RunUntilLimitChanges(2s), 1s);
   EXPECT_NEAR(estimator_.limit() / capacity_, 1, 0.01);
+}
+
+TEST_F(CapacityEstimatorTest, ASeverelyStarvedHostLowersOnlyTheMeasuredRate) {
+  StartLoad(kUsableRate, 200_Mbps);
+  stolen_fraction_ = 0.6;
+  capacity_ = 250_Mbps;
+  EXPECT_EQ(RunUntilLimitChanges(60s), 60s);
+  EXPECT_LE(estimator_.measured(), capacity_);
+}
+
+TEST_P(DropPhaseTest, ADropOnAMildlyStarvedHostIsMeasuredWithin700Ms) {
+  stolen_fraction_ = 0.15;
+  StartLoad(kUsableRate, 700_Mbps);
+  RunFor(kSlotTime * GetParam());
+  capacity_ = 600_Mbps;
+  EXPECT_LE(RunUntilLimitChanges(2s), 700ms);
+  EXPECT_NEAR(estimator_.limit() / capacity_, 1, 0.01);
+}
+
+TEST_F(CapacityEstimatorTest, AShortfallThatMildStarvationExplainsMustLastForSeconds) {
+  StartLoad(kUsableRate, 700_Mbps);
+  stolen_fraction_ = 0.3;
+  capacity_ = 750_Mbps;
+  EXPECT_EQ(RunUntilLimitChanges(2s), 2s);
+  capacity_ = kLinkRate;
+  EXPECT_EQ(RunUntilLimitChanges(2s), 2s);
+  capacity_ = 750_Mbps;
+  const Duration detection_time = RunUntilLimitChanges(10s);
+  EXPECT_GT(detection_time, 2500ms);
+  EXPECT_LT(detection_time, 4s);
+  EXPECT_NEAR(estimator_.limit() / capacity_, 1, 0.01);
+}
+
+TEST_F(CapacityEstimatorTest, ALimitThatStarvationMayHaveCausedEndsWithoutAHoldDown) {
+  StartLoad(kUsableRate, 300_Mbps);
+  stolen_fraction_ = 0.2;
+  capacity_ = 600_Mbps;
+  ASSERT_LT(RunUntilLimitChanges(2s), 1s);
+  capacity_ = kLinkRate;
+  EXPECT_LE(RunUntilLimitChanges(10s), 2s);
+  EXPECT_EQ(estimator_.limit(), kLinkRate);
 }
 
 TEST_P(DropPhaseTest, APolicerIsMeasuredWithin600Ms) {

@@ -26,7 +26,8 @@ TEST(DropDetectorTest, AcknowledgementsThatAreLateAtTheStartOfAMeasurementDoNotR
                           .submitted = 26_Mbps * kSlotTime,
                           .queue_delay = 45ms};
       history.AddSlot(slot);
-      limit = detector.AddSlot(slot, history, 35_Mbps, /*has_proven_demand=*/false);
+      if (const auto drop = detector.AddSlot(slot, history, 35_Mbps, /*has_proven_demand=*/false))
+        limit = drop->rate;
     }
     ASSERT_TRUE(limit);
     EXPECT_LT(limit->ScaleBy(kUsableGoodputFraction), kRate) << first_late_slot;

@@ -47,6 +47,7 @@ class CapacityCoreTest : public testing::Test, private CapacityEffects {
   LinkReading ReadLink(LinkDirection /*direction*/) override {
     return {.time = now_, .totals = {.padding = padding_}};
   }
+  Duration ReadStolenTime() override { return {}; }
   void TransferPadding(LinkDirection /*direction*/, Bytes size) override {
     if (!is_tcp_blocked_) padding_ += size;
   }

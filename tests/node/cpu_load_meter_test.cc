@@ -35,6 +35,15 @@ TEST(CpuLoadMeterTest, CountsStolenTimeNeitherAsBusyNorAsSpare) {
   EXPECT_DOUBLE_EQ(compute_utilization("cpu0 159 0 100 100 0 100 100 141\n"), 1);
 }
 
+TEST(CpuLoadMeterTest, AveragesTheStolenTimeOfTheAllowedCpus) {
+  cpu_set_t cpus{};
+  CPU_SET(0, &cpus);
+  CPU_SET(2, &cpus);
+  const CpuTicks ticks = ParseCpuTicks(
+      "cpu0 1 0 1 1 0 1 1 100 0 0\ncpu1 1 0 1 1 0 1 1 900 0 0\ncpu2 1 0 1 1 0 1 1 300 0 0\n", cpus);
+  EXPECT_EQ(ticks.GetMeanStolenTime(), 2s);
+}
+
 // Adds samples of `utilization` until the load has crossed 0.8, for at most 10 s.
 Duration MeasureCrossingTime(CpuLoadFilter& filter, double utilization) {
   const bool is_rising = filter.GetLoad() <= 0.8;

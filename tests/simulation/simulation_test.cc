@@ -216,7 +216,7 @@ TEST(SimulationTest, FiveShardsQueueNoPlayOnLinksWithRoomWhileHostsLoseCpuTime) 
       relay_ingress = "2 Gb/s"
       relay_egress = "2.5 Gb/s")";
   SimulationPlan plan{ParseScenario(kScenario, {}).value()};
-  plan.max_steal_fraction = 0.5;
+  plan.steal.max_fraction = 0.5;
   const SimulationResult result = RunSimulation(plan).value();
   EXPECT_THAT(result.violations, testing::IsEmpty());
   EXPECT_GT(result.admitted_count, 750);
@@ -236,7 +236,7 @@ TEST(SimulationTest, FiveShardsQueueNoPlayOnOriginsThatFillWithinSeconds) {
       admission = {max_cache_fraction = 0}
       load = {plays_per_second = 150})";
   SimulationPlan plan{ParseScenario(kScenario, {}).value()};
-  plan.max_steal_fraction = 0.5;
+  plan.steal.max_fraction = 0.5;
   int64_t queued_count = 0;
   for (uint64_t seed = 1; seed <= 20 && queued_count == 0; ++seed) {
     SCOPED_TRACE(seed);

@@ -1,5 +1,7 @@
 #include "capacity/media/capacity_estimator.h"
 
+#include <spdlog/spdlog.h>
+
 #include <algorithm>
 #include <utility>
 
@@ -58,6 +60,17 @@ constexpr double kMinMeasuringFraction = 0.1;
 // Each change of `measured` is a log record, so it stays below a proof by the proofs' usual
 // scatter.
 constexpr double kProofScatterFraction = 0.2;
+
+// For each slot: its duration and queueing delay in ms, and its delivered and submitted bytes.
+std::string FormatSlots(const std::vector<LinkSlot>& slots) {
+  std::string text;
+  for (const LinkSlot& slot : slots) {
+    text += fmt::format("{},{},{},{}{} ", slot.duration / 1ms,
+                        slot.queue_delay.value_or(-1ms) / 1ms, slot.delivered.count(),
+                        slot.submitted.value_or(0_B).count(), slot.has_loss ? ",loss" : "");
+  }
+  return text;
+}
 
 }  // namespace
 
@@ -148,6 +161,8 @@ void CapacityEstimator::AddSlot(LinkSlot slot) {
   const Rate trusted_rate = kind_ != LinkKind::kNode ? GetUsableLimit() : Rate();
   const SlotHistory::Window window = history_.FindBestWindow(kMinProofTime, trusted_rate);
   proofs_.push_back({window.start_time + kProofLifetime, window.rate});
+  confirmation_.AddProof(window.rate, limit_, window.start_time);
+  is_starved_ = ClassifyStarvation(slot.withheld_fraction) == StarvationLevel::kSevere;
   if (test_proof_) {
     // A shared link's count scatters by more than the first test's margin, so a queue fails that.
     const bool is_first_test = kind_ != LinkKind::kNode && !recovery_.has_passed_test();
@@ -166,16 +181,34 @@ void CapacityEstimator::AddSlot(LinkSlot slot) {
       std::min(demands_.back().rate, GetUsableLimit());
   // Without timestamps, the only sign of a bottleneck is that the link fails to carry its demand.
   slot.has_loss |= slot.lacks_timestamps && !has_proven_demand;
-  if (const std::optional<Rate> rate =
-          detector_.AddSlot(slot, history_, limit_, has_proven_demand)) {
-    limit_ = *rate;
-    recovery_.HandleDrop(limit_, now);
-    test_proof_.reset();
-    offer_.end_time = now;
-    UpdateTarget();
-    offer_target_ = target_;
-  }
+  if (const auto drop = detector_.AddSlot(slot, history_, limit_, has_proven_demand))
+    HandleDrop(*drop, now);
   ExpireProofs(now);
+}
+
+void CapacityEstimator::HandleDrop(const MeasuredDrop& drop, Instant now) {
+  const Rate demand = demands_.back().rate;
+  // A candidate for an inferred link has no demand, because no ledger has it yet.
+  const bool has_demand = kind_ != LinkKind::kUndeclared || demand > Rate();
+  const std::optional<Rate> rate =
+      confirmation_.AddDrop(drop, limit_, has_demand ? demand : limit_, now);
+  if (spdlog::should_log(spdlog::level::debug)) {
+    spdlog::debug(
+        "{} drop: is_shared {:d} rate_bps {} limit_bps {} demand_bps {} withheld_fraction {:.2f} "
+        "slots {}",
+        rate ? "confirmed" : "postponed", kind_ != LinkKind::kNode, drop.rate.count(),
+        limit_.count(), demand.count(), drop.withheld_fraction, FormatSlots(drop.slots));
+  }
+  if (!rate) return;
+  const Rate former_limit = std::exchange(limit_, *rate);
+  // An undeclared link's former limit may be far above what it has ever carried.
+  const Rate expected_rate = kind_ == LinkKind::kUndeclared ? target_ : former_limit;
+  recovery_.HandleDrop(limit_, now,
+                       drop.is_disturbed ? std::optional(expected_rate) : std::nullopt);
+  test_proof_.reset();
+  offer_.end_time = now;
+  UpdateTarget();
+  offer_target_ = target_;
 }
 
 Rate CapacityEstimator::FindProvenRate(Instant time) const {
@@ -203,7 +236,9 @@ std::optional<Rate> CapacityEstimator::GetMeasuringRate() const {
   const std::optional<Rate> rate = detector_.GetMeasuringRate();
   if (!rate) return std::nullopt;
   // The origins themselves stop padding a shared link that has a long queue.
-  const bool is_backlogged = kind_ == LinkKind::kNode && detector_.HasLongBacklog(limit_);
+  // A starved node needs its whole link to catch up.
+  const bool is_backlogged =
+      kind_ == LinkKind::kNode && !is_starved_ && detector_.HasLongBacklog(limit_);
   const Rate min_rate =
       is_backlogged ? limit_.ScaleBy(kMinMeasuringFraction) : target_.ScaleBy(kOfferRatio);
   return std::min(std::max(*rate, min_rate), limit_);

@@ -3,7 +3,7 @@
 #include <deque>
 #include <optional>
 
-#include "capacity/media/drop_detector.h"
+#include "capacity/media/drop_confirmation.h"
 #include "capacity/media/lasting_delay.h"
 #include "capacity/media/limit_recovery.h"
 #include "protocol/node.pb.h"
@@ -72,6 +72,7 @@ class CapacityEstimator {
   Rate GetUsableLimit() const;
   Rate FindProvenRate(Instant time) const;  // By the proofs that are valid at `time`.
   std::optional<Rate> GetMeasuringRate() const;
+  void HandleDrop(const MeasuredDrop& drop, Instant now);
   void EndTest(Instant now);
   void UpdateTarget();
   void StartOffer(Instant now, bool is_immediate);
@@ -88,6 +89,8 @@ class CapacityEstimator {
   SlotHistory history_;
   LastingDelay lasting_delay_;
   DropDetector detector_;
+  DropConfirmation confirmation_;
+  bool is_starved_ = false;  // Severely, in the last slot.
   Instant measurement_start_time_;
   LimitRecovery recovery_;
   LinkOffer offer_;

@@ -1,5 +1,6 @@
 #include "capacity/media/drop_detector.h"
 
+#include <span>
 #include <utility>
 
 #include "capacity/link_rates.h"
@@ -16,6 +17,8 @@ constexpr Duration kMaxBurstBacklogTime = 30ms;
 // recovery typically those of the second. Discounting it keeps a bound at or above the link's rate.
 constexpr Duration kMinCountingError = 10ms;
 constexpr Duration kTypicalCountingError = 25ms;
+// A greater error means that the path has stopped for a while.
+constexpr Duration kMaxSteadyCountingError = 2 * kTypicalCountingError;
 // A measurement ends once its counting error is within kMaxRelativeError of its duration, which the
 // slack of 3% then covers on average. So it takes at least 200 ms.
 constexpr double kMaxRelativeError = 0.05;
@@ -23,6 +26,8 @@ constexpr double kMaxRelativeError = 0.05;
 constexpr double kEnvelopeTolerance = 0.005;
 // Once a drop is certain, P3 leaves no more time to make its rate exact.
 constexpr Duration kMaxCertainDropTime = 280ms;
+// On a host that withholds CPU time, it takes this long to tell a drop from a few stops.
+constexpr Duration kMinDisturbedDropTime = 360ms;
 // A drop that this time does not show is about within the slack, and so overcommits nothing.
 constexpr Duration kMaxMeasurementTime = 500ms;
 // A queue that doubles in one round trip stretches the timestamps' spacing by less. After a longer
@@ -72,6 +77,24 @@ bool HasSteadyShortfall(const std::vector<LinkSlot>& slots, Rate min_healthy_rat
   }
   return slow_time * 3 >= total_time * 2 && (long_queue_time * 2 >= total_time ||
                                              delivered < submitted.ScaleBy(kUsableGoodputFraction));
+}
+
+// A link that is the bottleneck cannot deliver the excess of a measurement, so its queue or its
+// backlog lasts. One that has only been stopped catches up, and then delivers at the pacer's rate.
+bool HasLastingBacklog(const std::vector<LinkSlot>& slots) {
+  Bytes submitted;
+  Bytes delivered;
+  Duration delay{};
+  size_t long_queue_count = 0;
+  const auto later_slots = std::span(slots).subspan(slots.size() / 3);
+  for (const LinkSlot& slot : later_slots) {
+    submitted += slot.submitted.value_or(0_B);
+    delivered += slot.delivered;
+    delay = slot.queue_delay.value_or(delay);
+    long_queue_count += delay >= kSlotTime / 2;
+  }
+  return long_queue_count >= later_slots.size() * 9 / 10 ||
+         delivered.ScaleBy(1 + kMeasuringExcess / 2) < submitted;
 }
 
 bool HasReverseDelayChanged(const std::vector<LinkSlot>& slots) {
@@ -143,6 +166,19 @@ Rate FitUpperEnvelope(const std::vector<LinkSlot>& slots) {
   return highest_chord.second;
 }
 
+// A limit that is too high by more than the slack leaves the link overcommitted, and one that is
+// too low only rises after a test. So an uneven count lowers `fit` by its likely error.
+Rate EstimateRate(std::vector<LinkSlot> suspicion_slots, const std::vector<LinkSlot>& slots,
+                  const RateFit& fit, Duration duration) {
+  const double margin = ToSeconds(fit.counting_error - kMinCountingError) / ToSeconds(2 * duration);
+  const Rate rate = fit.rate.ScaleBy(1 - std::min(margin, kMaxRelativeError));
+  if (!slots.front().submitted || HasReverseDelayChanged(slots)) return rate;
+  // Acknowledgements that are late at the start of the measurement raise the fit by up to 6%.
+  std::ranges::copy(slots, std::back_inserter(suspicion_slots));
+  const Rate max_rate = FitUpperEnvelope(suspicion_slots).ScaleBy(1 + kEnvelopeTolerance);
+  return std::clamp(max_rate, std::min(rate, fit.rate.ScaleBy(1 - kMaxRelativeError)), rate);
+}
+
 }  // namespace
 
 bool DropDetector::TrackQueue(const LinkSlot& slot) {
@@ -166,8 +202,8 @@ bool DropDetector::TrackQueue(const LinkSlot& slot) {
   return false;
 }
 
-std::optional<Rate> DropDetector::AddSlot(const LinkSlot& slot, const SlotHistory& history,
-                                          Rate limit, bool has_proven_demand) {
+std::optional<MeasuredDrop> DropDetector::AddSlot(const LinkSlot& slot, const SlotHistory& history,
+                                                  Rate limit, bool has_proven_demand) {
   if (!TrackQueue(slot)) {
     measurement_.reset();
     return std::nullopt;
@@ -195,7 +231,7 @@ std::optional<Rate> DropDetector::AddSlot(const LinkSlot& slot, const SlotHistor
   return std::nullopt;
 }
 
-std::optional<Rate> DropDetector::EvaluateMeasurement(Rate limit) {
+std::optional<MeasuredDrop> DropDetector::EvaluateMeasurement(Rate limit) {
   Duration duration = kSlotTime / 2;  // Slots vary in length.
   Duration withheld_time{};
   for (const LinkSlot& slot : measurement_->slots) {
@@ -216,30 +252,26 @@ std::optional<Rate> DropDetector::EvaluateMeasurement(Rate limit) {
   const bool has_gaps = fit.counting_error > kMinCountingError;
   // A reverse queue that grows evenly looks like a lower rate until it stops growing.
   const bool is_exact = error <= kMaxRelativeError && !HasReverseDelayChanged(measurement_->slots);
+  const double withheld_fraction = measurement_->slots.back().withheld_fraction;
+  const bool is_disturbed = ClassifyStarvation(withheld_fraction) != StarvationLevel::kNone ||
+                            fit.counting_error > kMaxSteadyCountingError;
   const bool is_drop =
       !is_refuted &&
       ComputeProvenBusyFraction(measurement_->slots, has_gaps) >= kMinProvenBusyFraction &&
       HasSteadyShortfall(measurement_->slots, min_healthy_rate) &&
       (!has_loss_ || fit.rate >= limit.ScaleBy(kMinQueuelessDropFraction)) &&
       fit.rate < min_healthy_rate.ScaleBy(1 - error) &&
-      (is_exact || duration >= kMaxCertainDropTime);
+      (is_exact || duration >= kMaxCertainDropTime) &&
+      (!is_disturbed ||
+       (duration >= kMinDisturbedDropTime && HasLastingBacklog(measurement_->slots)));
   if (!is_drop && !is_refuted && duration < kMaxMeasurementTime) return std::nullopt;
   Measurement measurement = *std::exchange(measurement_, std::nullopt);
   const Instant end_time = measurement.slots.back().end_time;
   // The next suspicion must not count the padding that has tested a loss.
   if (is_drop || has_loss_) busy_start_time_ = end_time;
   if (!is_drop) return std::nullopt;
-  // A limit that is too high by more than the slack leaves the link overcommitted, and one that is
-  // too low only rises after a test. So an uneven count lowers the result by its likely error.
-  const double margin = ToSeconds(fit.counting_error - kMinCountingError) / ToSeconds(2 * duration);
-  const Rate rate = fit.rate.ScaleBy(1 - std::min(margin, kMaxRelativeError));
-  if (!measurement.slots.front().submitted || HasReverseDelayChanged(measurement.slots))
-    return rate;
-  // Acknowledgements that are late at the start of the measurement raise the fit by up to 6%.
-  std::ranges::copy(measurement.slots, std::back_inserter(measurement.suspicion_slots));
-  const Rate max_rate =
-      FitUpperEnvelope(measurement.suspicion_slots).ScaleBy(1 + kEnvelopeTolerance);
-  return std::clamp(max_rate, std::min(rate, fit.rate.ScaleBy(1 - kMaxRelativeError)), rate);
+  return MeasuredDrop{EstimateRate(measurement.suspicion_slots, measurement.slots, fit, duration),
+                      withheld_fraction, is_disturbed, std::move(measurement.slots)};
 }
 
 bool DropDetector::HasLongBacklog(Rate limit) const {

@@ -4,8 +4,17 @@
 #include <vector>
 
 #include "capacity/media/slot_history.h"
+#include "capacity/media/starvation.h"
 
 namespace wavelength {
+
+struct MeasuredDrop {
+  Rate rate;
+  double withheld_fraction = 0;
+  // A host has withheld CPU time, or the delivery was as uneven as if one had.
+  bool is_disturbed = false;
+  std::vector<LinkSlot> slots;
+};
 
 // Finds the rate of a link that has a queue or losses, and yet delivers less than its limit.
 //
@@ -15,8 +24,8 @@ class DropDetector {
  public:
   // Returns the link's rate once a drop below `limit` is measured. `history` includes `slot`.
   // While the link `has_proven_demand`, a short queue raises no suspicion.
-  std::optional<Rate> AddSlot(const LinkSlot& slot, const SlotHistory& history, Rate limit,
-                              bool has_proven_demand);
+  std::optional<MeasuredDrop> AddSlot(const LinkSlot& slot, const SlotHistory& history, Rate limit,
+                                      bool has_proven_demand);
 
   // While a drop is suspected, the least rate that must be offered so that the queue lasts.
   std::optional<Rate> GetMeasuringRate() const;
@@ -37,7 +46,7 @@ class DropDetector {
 
   // Returns whether the link has been busy throughout `slot`.
   bool TrackQueue(const LinkSlot& slot);
-  std::optional<Rate> EvaluateMeasurement(Rate limit);
+  std::optional<MeasuredDrop> EvaluateMeasurement(Rate limit);
 
   std::optional<Instant> busy_start_time_;
   Instant timestamp_time_;  // When the last one returned.

@@ -25,12 +25,14 @@ constexpr Duration kFlappingWindow = 20s;
 
 }  // namespace
 
-void LimitRecovery::HandleDrop(Rate limit, Instant now) {
+void LimitRecovery::HandleDrop(Rate limit, Instant now, std::optional<Rate> expected_rate) {
   const bool is_flapping = increase_time_ && now - *increase_time_ < kFlappingWindow;
   hold_down_ = is_flapping && !IsDeepDrop(limit, max_rate_) ? kFlappingHoldDown : kHoldDown;
   first_pass_time_.reset();
+  expected_rate_ = is_flapping ? std::nullopt : expected_rate;
+  drop_time_ = now;
   // The backlog of the drop drains first.
-  next_test_time_ = now + 3 * kTestInterval;
+  next_test_time_ = now + (expected_rate_ ? 1 : 3) * kTestInterval;
 }
 
 std::optional<Rate> LimitRecovery::StartTest(Rate limit, Instant now) {
@@ -52,8 +54,11 @@ Rate LimitRecovery::EndTest(Rate limit, Rate proven_rate, Instant now) {
   const bool is_rising = !first_pass_time_ || proven_rate > former_rate.ScaleBy(kFirstTestRatio);
   first_pass_time_ = first_pass_time_.value_or(now);
   if (is_rising) next_test_time_ = now;
-  if (now - *first_pass_time_ < hold_down_) return limit;
+  const bool was_transient = expected_rate_ && *first_pass_time_ < drop_time_ + kHoldDown &&
+                             proven_rate >= expected_rate_->ScaleBy(kUsableGoodputFraction);
+  if (!was_transient && now - *first_pass_time_ < hold_down_) return limit;
   increase_time_ = now;
+  if (was_transient) return proven_rate;
   return std::max(limit, proven_rate == max_rate_ ? max_rate_ : std::min(proven_rate, former_rate));
 }
 

@@ -13,7 +13,9 @@ class LimitRecovery {
   // `max_rate` is the limit of the healthy link.
   explicit LimitRecovery(Rate max_rate) : max_rate_(max_rate) {}
 
-  void HandleDrop(Rate limit, Instant now);
+  // `expected_rate` is present if a starved host may have imitated the drop. The limit then needs
+  // no hold-down, if its first tests reach that rate.
+  void HandleDrop(Rate limit, Instant now, std::optional<Rate> expected_rate = std::nullopt);
   // The rate at which the cycle that begins `now` tests the link, if it does.
   std::optional<Rate> StartTest(Rate limit, Instant now);
   // `proven_rate` is the best of the test. Returns the new limit.
@@ -28,6 +30,8 @@ class LimitRecovery {
   std::optional<Instant> first_pass_time_;  // Of the tests that have passed in a row.
   Rate passed_rate_;                        // The proof of the last of them.
   std::optional<Instant> increase_time_;
+  std::optional<Rate> expected_rate_;
+  Instant drop_time_;
 };
 
 }  // namespace wavelength

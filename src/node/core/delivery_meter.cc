@@ -58,6 +58,7 @@ std::optional<pb::LatePath> OriginMeter::TakeSample(Instant now) {
   pb::LatePath report;
   report.set_duration_us((now - backlog_start_).count());
   report.set_delivered_bps(rate.count());
+  report.set_backlog_us((pending_size / std::max(rate, 1_kbps)).count());
   return report;
 }
 

@@ -5,7 +5,6 @@
 #include <algorithm>
 #include <array>
 #include <cmath>
-#include <limits>
 #include <sstream>
 
 #include "base/file.h"
@@ -35,20 +34,36 @@ double CpuTicks::ComputeUtilizationSince(const CpuTicks& former) const {
   return static_cast<double>(busy_increase) / static_cast<double>(total_increase);
 }
 
+Duration CpuTicks::GetMeanStolenTime() const {
+  return Duration(1s) * stolen_count / (sysconf(_SC_CLK_TCK) * std::max(cpu_count, 1));
+}
+
 CpuTicks ParseCpuTicks(const std::string& statistics, const cpu_set_t& cpus) {
   std::istringstream input(statistics);
   CpuTicks ticks;
   for (std::string label; input >> label && label.starts_with("cpu");) {
-    std::array<int64_t, 7> columns{};
-    for (int64_t& column : columns) input >> column;
-    input.ignore(std::numeric_limits<std::streamsize>::max(), '\n');
+    std::array<int64_t, 8> columns{};
+    std::string line;
+    std::getline(input, line);
+    std::istringstream line_input(line);
+    for (int64_t& column : columns) line_input >> column;
     const auto index = ParseNumber<size_t>(label.substr(3));
     if (!index || !CPU_ISSET(*index, &cpus)) continue;
-    const auto [user, nice, system, idle, io_wait, interrupt, soft_interrupt] = columns;
+    const auto [user, nice, system, idle, io_wait, interrupt, soft_interrupt, stolen] = columns;
+    ticks.stolen_count += stolen;
+    ++ticks.cpu_count;
     ticks.busy_count += user + system + interrupt + soft_interrupt;
     ticks.spare_count += nice + idle + io_wait;
   }
   return ticks;
+}
+
+CpuTicks ReadCpuTicks() {
+  const Result<std::string> statistics = ReadFile("/proc/stat");
+  if (!statistics) return {};
+  cpu_set_t cpus{};
+  sched_getaffinity(0, sizeof(cpus), &cpus);
+  return ParseCpuTicks(*statistics, cpus);
 }
 
 void CpuLoadFilter::AddSample(double utilization, Duration elapsed) {
@@ -93,11 +108,8 @@ double CpuLoadMeter::Worker::SampleUtilization(Duration elapsed) {
 }
 
 double CpuLoadMeter::SampleMachineUtilization() {
-  const Result<std::string> statistics = ReadFile("/proc/stat");
-  if (!statistics) return 0;
-  cpu_set_t cpus{};
-  sched_getaffinity(0, sizeof(cpus), &cpus);
-  const CpuTicks ticks = ParseCpuTicks(*statistics, cpus);
+  const CpuTicks ticks = ReadCpuTicks();
+  if (ticks.cpu_count == 0) return 0;
   const std::optional<CpuTicks> former = std::exchange(machine_ticks_, ticks);
   return former ? ticks.ComputeUtilizationSince(*former) : 0;
 }

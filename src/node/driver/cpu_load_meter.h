@@ -13,17 +13,23 @@
 
 namespace wavelength {
 
-// Times since boot, in the kernel's ticks. Neither includes the time that a hypervisor has stolen.
+// Times since boot, in the kernel's ticks.
 struct CpuTicks {
   // The busy fraction of the time that the CPUs have had since `former`; 0 if they have had none.
   double ComputeUtilizationSince(const CpuTicks& former) const;
+  Duration GetMeanStolenTime() const;  // Of one CPU.
 
   int64_t busy_count = 0;
-  int64_t spare_count = 0;  // Idle, or running programs with a positive nice value.
+  int64_t spare_count = 0;   // Idle, or running programs with a positive nice value.
+  int64_t stolen_count = 0;  // By a hypervisor. It counts neither as busy nor as spare.
+  int cpu_count = 0;
 };
 
 // Sums the CPUs in `cpus`. `statistics` is the text of /proc/stat.
 CpuTicks ParseCpuTicks(const std::string& statistics, const cpu_set_t& cpus);
+
+// Of the CPUs on which the calling thread may run. All 0 if the kernel does not report them.
+CpuTicks ReadCpuTicks();
 
 // Turns samples of a utilization into a load that rises slowly and falls fast: the lesser of a long
 // and a short moving average. So a burst of TLS handshakes, which leaves no lasting work, refuses

@@ -5,6 +5,7 @@
 #include "base/unit_text.h"
 #include "net/event_loop.h"
 #include "node/core/capacity/capacity_core.h"
+#include "node/driver/cpu_load_meter.h"
 #include "node/driver/probe/probe_pool.h"
 #include "node/driver/probe/probe_server.h"
 #include "node/driver/timestamp_socket.h"
@@ -152,6 +153,8 @@ class MediaCapacityMonitor final : public CapacityMonitor, private CapacityEffec
     }
     return reading;
   }
+
+  Duration ReadStolenTime() override { return ReadCpuTicks().GetMeanStolenTime(); }
 
   void TransferPadding(LinkDirection direction, Bytes size) override {
     if (direction == LinkDirection::kEgress) return egress_pool_->OrderPadding(size, ReadClock());

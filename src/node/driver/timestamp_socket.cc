@@ -27,6 +27,7 @@ struct Datagram {
     boost::endian::little_int64_t request_arrival_time_us = 0;
     boost::endian::little_int64_t reply_time_us = 0;
     boost::endian::little_int64_t ingress_delay_us = 0;
+    boost::endian::little_uint32_t withheld_cpu_percent = 0;
   };
 
   std::string Sign(const Signer& signer) const {
@@ -36,7 +37,7 @@ struct Datagram {
 
   Fields fields;
   std::array<char, Signer::kSignatureLength> signature{};
-  std::array<char, 32> padding{};
+  std::array<char, 28> padding{};
 };
 static_assert(sizeof(Datagram) == TimestampSocket::kDatagramSize.count());
 
@@ -44,7 +45,8 @@ Datagram EncodeMessage(const TimestampMessage& message, const Signer& signer) {
   Datagram datagram{{message.peer_id, message.is_reply ? 1U : 0U,
                      message.request_time.time_since_epoch().count(),
                      message.request_arrival_time.time_since_epoch().count(),
-                     message.reply_time.time_since_epoch().count(), message.ingress_delay.count()}};
+                     message.reply_time.time_since_epoch().count(), message.ingress_delay.count(),
+                     message.withheld_cpu_percent}};
   std::ranges::copy(datagram.Sign(signer), datagram.signature.begin());
   return datagram;
 }
@@ -60,7 +62,8 @@ std::optional<TimestampMessage> DecodeMessage(const Datagram& datagram, const Si
                           fields.is_reply != 0,
                           Instant(Duration(fields.request_arrival_time_us.value())),
                           Instant(Duration(fields.reply_time_us.value())),
-                          Duration(fields.ingress_delay_us.value())};
+                          Duration(fields.ingress_delay_us.value()),
+                          fields.withheld_cpu_percent};
 }
 
 // The kernel's timestamp is of the wall clock. With this order of the two readings, a preemption

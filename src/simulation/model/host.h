@@ -58,6 +58,7 @@ class SimulatedHost {
   SimulatedLink egress;
   SimulatedLink ingress;
   bool has_power = true;
+  Duration stolen_time{};  // The mean of its CPUs, as its kernel reports it.
 
  private:
   void ScheduleFlush(Duration time);

@@ -12,6 +12,12 @@ Duration SimulatedLink::TransmitBytes(Bytes size, Duration now, TrafficKind kind
   return idle_time_;
 }
 
+void SimulatedLink::InsertGap(Duration duration, Duration now) {
+  DeliverUntil(now);
+  idle_time_ = std::max(idle_time_, now) + std::max(duration, Duration(1));
+  queue_.push_back({idle_time_, 0_B, TrafficKind::kPadding});
+}
+
 void SimulatedLink::SetGoodput(Rate rate, Duration now) {
   if (std::exchange(goodput_, rate) == rate) return;
   DeliverUntil(now);

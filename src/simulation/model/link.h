@@ -15,6 +15,9 @@ class SimulatedLink {
   // Returns when the last of `size` bytes has been transmitted.
   Duration TransmitBytes(Bytes size, Duration now, TrafficKind kind = TrafficKind::kMedia);
 
+  // The link transmits nothing for `duration`, after the bytes that it has queued.
+  void InsertGap(Duration duration, Duration now);
+
   Duration GetBacklogDelay(Duration now) const { return std::max(idle_time_ - now, Duration()); }
   DeliveredTotals ReadTotals(Duration now);
 

@@ -6,6 +6,14 @@
 
 namespace wavelength {
 
+// The CPU time that hypervisors withhold from the machines of controllers, origins and relays.
+struct StealOptions {
+  double max_fraction = 0;    // Each machine draws its usual fraction, up to this.
+  double burst_fraction = 0;  // Replaces that for a few seconds, about once a minute.
+  int nodes_per_machine = 1;  // Of origins and of relays.
+  bool stops_links = false;   // A second CPU runs the machine's links, and stops as often.
+};
+
 // The properties of a simulated cluster that a scenario does not describe.
 struct ModelOptions {
   Duration network_latency =

@@ -33,6 +33,7 @@ class SimulatedCapacityDriver final : private CapacityEffects {
   };
 
   LinkReading ReadLink(LinkDirection direction) override;
+  Duration ReadStolenTime() override { return host_.stolen_time; }
   void TransferPadding(LinkDirection direction, Bytes size) override;
   void SendPathPadding(const std::string& region, Bytes size) override;
   void SendTimestamp(const pb::NodeHello& peer, const TimestampMessage& request) override;

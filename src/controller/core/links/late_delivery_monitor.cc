@@ -1,8 +1,12 @@
 #include "controller/core/links/late_delivery_monitor.h"
 
+#include <spdlog/spdlog.h>
+
+#include "base/unit_text.h"
 #include "capacity/link_rates.h"
 #include "capacity/media/batch_cycle.h"
 #include "node/core/delivery_meter.h"
+#include "protocol/timing.h"
 
 namespace wavelength {
 namespace {
@@ -11,8 +15,12 @@ constexpr Duration kCheckInterval = DeliveryMeter::kSampleInterval / 2;
 constexpr Duration kReportLifetime = DeliveryMeter::kSampleInterval * 5 / 2;
 // A link's drop has been measured by then, and a node without CPU time has lost its proofs.
 constexpr Duration kMinLateDuration = 800ms;
-// One connection can be slow for several retransmission timeouts, although its path is not.
+// One connection can be slow for several retransmission timeouts, although its path is not. A host
+// that withholds CPU time gets as long, which the viewers' buffers cover.
 constexpr Duration kMinConnectionLateDuration = 2500ms;
+// The reads of a starved host are late without falling further behind. Only a backlog of half of
+// the viewers' buffers shows that it cannot carry its load.
+constexpr Duration kMinStarvedBacklogTime = kAmpleBufferTime / 2;
 // P3 clears a drop within 2 s, and its backlog then drains.
 constexpr Duration kDropBacklogTime = 3s;
 // Of a link's limit. It exceeds what a path delivers of a limit that has risen one step too far.
@@ -56,7 +64,8 @@ void LateDeliveryMonitor::HandleMessage(NodeIndex relay, const pb::NodeMessage& 
     if (!origin) continue;
     LatePath& path = late_paths_[{*origin, relay}];
     path = {std::max(path.start_time, context_.now - Duration(report.duration_us())),
-            context_.now + kReportLifetime, Rate(report.delivered_bps())};
+            context_.now + kReportLifetime, Rate(report.delivered_bps()),
+            Duration(report.backlog_us())};
   }
 }
 
@@ -87,6 +96,14 @@ bool LateDeliveryMonitor::LacksProof(ResourceId link) const {
          Rate(std::min(demand_bps, capacity.limit_bps())).ScaleBy(kMinProvenFraction);
 }
 
+double LateDeliveryMonitor::GetWithheldFraction(NodeIndex node) const {
+  return sessions_.GetReportedCapacity(node).egress().withheld_cpu_percent() / 100.0;
+}
+
+StarvationLevel LateDeliveryMonitor::GetStarvation(NodeIndex node) const {
+  return ClassifyStarvation(GetWithheldFraction(node));
+}
+
 bool LateDeliveryMonitor::IsNodeCongested(NodeIndex node) const {
   const NodeEntry& entry = context_.nodes[node];
   if (entry.large_drop_time > context_.ledger_time() - kDropBacklogTime) return true;
@@ -101,7 +118,8 @@ bool LateDeliveryMonitor::IsNodeCongested(NodeIndex node) const {
   const ResourceKind kind = entry.is_relay() ? ResourceKind::kIngress : ResourceKind::kEgress;
   const pb::LinkCapacity& link = SelectLink(capacity, kind);
   return Rate(link.used_bps()) > Rate(link.limit_bps()).ScaleBy(kMinFullFraction) ||
-         (entry.is_relay() && LacksProof({node, kind}));
+         (entry.is_relay() &&
+          (LacksProof({node, kind}) || GetStarvation(node) == StarvationLevel::kSevere));
 }
 
 bool LateDeliveryMonitor::IsSharedLinkCongested(SharedLinkIndex index) const {
@@ -165,10 +183,12 @@ void LateDeliveryMonitor::LimitPaths(NodeIndex node, const std::vector<NodePair>
   const bool is_relay = context_.nodes[node].is_relay();
   Rate rate;
   Duration duration{};
+  size_t endangered_count = 0;
   std::vector<NodeIndex> peers;
   for (const NodePair& nodes : paths) {
     rate += late_paths_.at(nodes).delivered;
     duration = std::max(duration, context_.now - late_paths_.at(nodes).start_time);
+    endangered_count += late_paths_.at(nodes).backlog_time >= kMinStarvedBacklogTime;
     peers.push_back(is_relay ? nodes.first : nodes.second);
   }
   if (duration < kMinLateDuration) return;
@@ -177,11 +197,16 @@ void LateDeliveryMonitor::LimitPaths(NodeIndex node, const std::vector<NodePair>
   const std::vector<NodeIndex> all_peers = ListPeers(node);
   // The node's other paths would get the load that these shed, and share their bottleneck.
   const bool is_whole_node = peers.size() > 1 && 2 * peers.size() > all_peers.size();
-  if (!is_whole_node && duration < kMinConnectionLateDuration) return;
+  const bool is_starved = GetStarvation(node) != StarvationLevel::kNone;
+  if ((!is_whole_node || is_starved) && duration < kMinConnectionLateDuration) return;
+  if (is_starved && 2 * endangered_count <= paths.size()) return;
   if (is_whole_node && peers.size() < all_peers.size()) {
     rate = rate * std::ssize(all_peers) / std::ssize(peers);
     peers = all_peers;
   }
+  // The late paths of a starved origin can be far slower than its others.
+  if (is_whole_node && is_starved && !is_relay)
+    rate = std::max(rate, Rate(sessions_.GetReportedCapacity(node).egress().used_bps()));
   AddLink(node, peers, rate.ScaleBy(kUsableGoodputFraction));
   unproven_links_.erase(node);
 }
@@ -203,7 +228,11 @@ bool LateDeliveryMonitor::HasProofShortfall(NodeIndex origin) const {
     return false;
   }
   const double fraction = ComputeProvenFraction(origin);
-  return fraction >= kMinShortfallFraction && fraction < 1;
+  const StarvationLevel starvation = GetStarvation(origin);
+  const double explained_fraction =
+      starvation == StarvationLevel::kNone ? 0 : GetWithheldFraction(origin);
+  return starvation != StarvationLevel::kSevere && fraction >= kMinShortfallFraction &&
+         fraction < 1 - explained_fraction;
 }
 
 void LateDeliveryMonitor::LimitUnprovenOrigins() {
@@ -219,8 +248,10 @@ void LateDeliveryMonitor::LimitUnprovenOrigins() {
                 [&](auto& entry) { return !std::ranges::binary_search(origins, entry.first); });
   for (const NodeIndex origin : origins) {
     const Instant start_time = shortfall_times_.try_emplace(origin, context_.now).first->second;
-    if (context_.now - start_time < kMinShortfallDuration || unproven_links_.contains(origin))
-      continue;
+    const Duration min_duration = GetStarvation(origin) == StarvationLevel::kNone
+                                      ? kMinShortfallDuration
+                                      : kMinConnectionLateDuration;
+    if (context_.now - start_time < min_duration || unproven_links_.contains(origin)) continue;
     const Rate load =
         context_.planner.GetPeakLoad({origin, ResourceKind::kEgress}, context_.ledger_time());
     const Rate limit = load.ScaleBy(ComputeProvenFraction(origin) * kUsableGoodputFraction);
@@ -261,6 +292,7 @@ std::optional<SharedLinkIndex> LateDeliveryMonitor::AddLink(NodeIndex node,
     *(entry.is_relay() ? record.add_relays() : record.add_origins()) = entry.name();
   }
   record.set_name(FormatInferredLinkName(record));
+  spdlog::debug("Late or unproven delivery limits {} to {}", record.name(), FormatRate(limit));
   const SharedLinkIndex index = PutLimit(record, limit);
   limits_[index].LowerTo(limit, context_.now);
   return index;

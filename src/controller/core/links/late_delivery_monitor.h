@@ -3,6 +3,7 @@
 #include <map>
 #include <vector>
 
+#include "capacity/media/starvation.h"
 #include "capacity/paths/delivery_limit.h"
 #include "controller/core/links/shared_link_writer.h"
 #include "controller/core/share_exchange.h"
@@ -27,10 +28,14 @@ class LateDeliveryMonitor {
     Instant start_time;  // Since then, it has been late and no link has explained that.
     Instant expiry;
     Rate delivered;
+    Duration backlog_time{};
   };
 
   // Whether the link has proven less than its demand, which its node's own padding would supply.
   bool LacksProof(ResourceId link) const;
+  // Both are the worst of the last seconds.
+  double GetWithheldFraction(NodeIndex node) const;
+  StarvationLevel GetStarvation(NodeIndex node) const;
   // Whether the node's own links, or a relay's lack of CPU time, can delay its paths.
   bool IsNodeCongested(NodeIndex node) const;
   bool IsSharedLinkCongested(SharedLinkIndex index) const;

@@ -20,6 +20,10 @@ constexpr int kMediaAveragingSlotCount = 4 * kSlotsPerCycle;
 // Proofs outlast a partition by three cycles, and replies can follow its end by three more. Twice
 // that many cycles with proofs and without a reply have another cause.
 constexpr int kMaxUnansweredCycleCount = 12;
+// The kernel counts steal time in ticks of 10 ms, and a reading costs as much as several datagrams.
+constexpr Duration kStealReadingInterval = kBatchCycle / 2;
+
+uint32_t ConvertToPercent(double fraction) { return static_cast<uint32_t>(fraction * 100); }
 
 }  // namespace
 
@@ -80,6 +84,7 @@ TimestampMessage CapacityCore::MakeReply(TimestampMessage request, Instant arriv
   request.request_arrival_time = arrival_time;
   request.reply_time = now;
   request.ingress_delay = path_reporter_ ? 0us : links_.back().lasting_delay.GetDelay();
+  request.withheld_cpu_percent = ConvertToPercent(starvation_.withheld_fraction());
   return request;
 }
 
@@ -96,7 +101,7 @@ void CapacityCore::HandleReply(const TimestampMessage& reply, Instant arrival_ti
     link.loss_signal.AddPathDelay(delay, arrival_time);
   }
   if (path_reporter_ && !delays->region.empty())
-    path_reporter_->AddQueueDelay(delays->region, delays->outbound, reply.ingress_delay);
+    path_reporter_->AddQueueDelay(delays->region, delays->outbound, reply);
 }
 
 Instant CapacityCore::Flush(Instant now) {
@@ -138,6 +143,7 @@ void CapacityCore::EndSlot(Instant now) {
   const CapacityEstimator& node_link = links_.back().estimator;
   if (starts_cycle && timestamps_.has_peers() && !LacksTimestamps())
     unanswered_cycle_count_ += node_link.measured() > node_link.target() / 2;
+  MeasureStarvation(now);
   for (Link& link : links_) {
     ReadSlot(link);
     // Each shard extrapolates its demand from its share to the whole link.
@@ -154,10 +160,18 @@ void CapacityCore::EndSlot(Instant now) {
   withheld_time_ = 0us;
   if (path_reporter_ && !shards_.empty()) {
     const Link& egress = links_.front();
+    path_reporter_->SetWithheldCpuPercent(ConvertToPercent(starvation_.withheld_fraction()));
     path_reporter_->HandleReading(*egress.reading, cycle_origin_, ledger_origins_,
                                   egress.lasting_delay.GetDelay());
   }
   ReportCapacity();
+}
+
+void CapacityCore::MeasureStarvation(Instant now) {
+  total_withheld_time_ += withheld_time_;
+  if (steal_reading_time_ > now - kStealReadingInterval + kSlotTime / 2) return;
+  steal_reading_time_ = now;
+  starvation_.AddSample(total_withheld_time_, effects_.ReadStolenTime(), now);
 }
 
 void CapacityCore::ReadSlot(Link& link) {
@@ -191,19 +205,20 @@ void CapacityCore::ReadSlot(Link& link) {
                           .queue_delay = is_attributable ? delay : std::nullopt,
                           .timestamp_count = timestamp_count,
                           .withheld_time = std::min(withheld_time_, duration),
+                          .withheld_fraction = starvation_.withheld_fraction(),
                           .reverse_delay = reverse_delay,
                           .has_loss = has_loss && is_attributable,
                           .lacks_timestamps = LacksTimestamps()});
   spdlog::trace(
       "{} slot: time_us {} duration_us {} media {} padding {} submitted {} delay_us {} "
       "target_bps {} measured_bps {} limit_bps {} measuring {:d} timestamps {} lossy {} "
-      "withheld_us {}",
+      "withheld_us {} withheld_fraction {:.2f}",
       link.direction == LinkDirection::kEgress ? "egress" : "ingress",
       (link.reading->time - cycle_origin_).count(), duration.count(), media.count(),
       padding.count(), submitted.count(), delay.value_or(-1us).count(),
       link.estimator.target().count(), link.estimator.measured().count(),
       link.estimator.limit().count(), link.estimator.is_measuring_drop(), timestamp_count,
-      lossy_size.count(), withheld_time_.count());
+      lossy_size.count(), withheld_time_.count(), starvation_.withheld_fraction());
 }
 
 Instant CapacityCore::SendPadding(Link& link, Instant now) {
@@ -248,6 +263,7 @@ void CapacityCore::ReportCapacity() {
                                      : *capacity_.mutable_ingress();
     const pb::LinkCapacity former = std::exchange(reported, link.estimator.GetCapacity());
     reported.set_used_bps(link.media_rate.count());
+    reported.set_withheld_cpu_percent(ConvertToPercent(starvation_.FindPeakFraction()));
     reported.set_lacks_timestamps(LacksTimestamps());
     has_changed |= reported.limit_bps() != former.limit_bps() ||
                    reported.measured_bps() != former.measured_bps();

@@ -80,6 +80,7 @@ class CapacityCore {
   };
 
   void EndSlot(Instant now);
+  void MeasureStarvation(Instant now);
   void ReadSlot(Link& link);
   Instant SendPadding(Link& link, Instant now);
   void SendMinPadding(Link& link, Instant now);
@@ -98,6 +99,9 @@ class CapacityCore {
   Instant slot_end_time_ = Instant::min();
   Instant flush_time_ = Instant::max();  // The last result of Flush.
   Duration withheld_time_{};             // In the current slot.
+  Duration total_withheld_time_{};
+  StarvationMeter starvation_;
+  Instant steal_reading_time_ = Instant::min();
   Instant origin_reply_time_ = Instant::min();
   Instant timestamp_time_;  // When the last one was sent.
   // Since the last reply to a timestamp, the cycles in which other nodes were reachable by TCP.

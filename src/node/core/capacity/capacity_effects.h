@@ -30,6 +30,8 @@ class CapacityEffects {
   virtual ~CapacityEffects() = default;
 
   virtual LinkReading ReadLink(LinkDirection direction) = 0;
+  // The total that a hypervisor has withheld from the node's CPUs, divided by their number.
+  virtual Duration ReadStolenTime() = 0;
   // Pushes padding through the egress, or pulls it through the ingress.
   virtual void TransferPadding(LinkDirection direction, Bytes size) = 0;
   virtual void SendPathPadding(const std::string& region, Bytes size) = 0;
