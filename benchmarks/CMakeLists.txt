@@ -10,4 +10,9 @@ foreach(source ${sources})
   add_dependencies(benchmarks ${name})
 endforeach()
 
+# The allocator of a controller.
+if(NOT CMAKE_CXX_FLAGS MATCHES "-fsanitize")
+  target_link_libraries(leader_benchmark PRIVATE PkgConfig::tcmalloc)
+endif()
+
 add_subdirectory(hls)
