@@ -73,7 +73,9 @@ class FullSizeRun {
   }
 
   // `is_recovered` is a further condition for the end of the event.
-  [[gnu::noinline]] void MeasureEvent(const std::function<bool()>& is_recovered = [] { return true; }) {
+  [[gnu::noinline]] void MeasureEvent(const std::function<bool()>& is_recovered = [] {
+    return true;
+  }) {
     for (auto _ : state_) {
       while (shard.now < event_time_ + kEventDuration) {
         shard.RunFor(50ms);
@@ -104,16 +106,15 @@ class FullSizeRun {
     const size_t relay =
         region + ModeledShard::kRegionCount *
                      random_.DrawIndex(ModeledShard::kRelayCount / ModeledShard::kRegionCount);
-    const StreamCall play{
-        .kind = StreamCallKind::kPlay,
-        .stream_id = random_.DrawBits(),
-        .sequence = 1,
-        .round_trip = 20ms,
-        .asked_relay = fmt::format("relay-{}", relay),
-        .title = FormatGeneratedTitleId(random_.DrawIndex(GetCatalog().size())),
-        .region = fmt::format("region-{}", region),
-        .buffer_size = 4_MiB * (1 << random_.DrawIndex(3)),
-        .awaits_burst = true};
+    const StreamCall play{.kind = StreamCallKind::kPlay,
+                          .stream_id = random_.DrawBits(),
+                          .sequence = 1,
+                          .round_trip = 20ms,
+                          .asked_relay = fmt::format("relay-{}", relay),
+                          .title = FormatGeneratedTitleId(random_.DrawIndex(GetCatalog().size())),
+                          .region = fmt::format("region-{}", region),
+                          .buffer_size = 4_MiB * (1 << random_.DrawIndex(3)),
+                          .awaits_burst = true};
     shard.SendCall(play, region, [this, start_time = shard.now](const StreamReply& reply) {
       if (reply.problem) return CountProblem("play", *reply.problem);
       play_latencies_.push_back(shard.now - start_time);

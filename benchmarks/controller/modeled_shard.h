@@ -14,8 +14,9 @@
 
 namespace wavelength {
 
-// A real controller core and its queue among modeled nodes, on a virtual clock. That advances by the
-// CPU time of the core's turns, divided by `cpu_fraction`, so other processes do not disturb it.
+// A real controller core and its queue among modeled nodes, on a virtual clock. That advances by
+// the CPU time of the core's turns, divided by `cpu_fraction`, so other processes do not disturb
+// it.
 class ModeledShard final : public ControllerEffects {
  public:
   using ReplyHandler = std::function<void(const StreamReply&)>;
@@ -32,10 +33,13 @@ class ModeledShard final : public ControllerEffects {
     options_.has_ledger_worker = true;
     AddNodes();
     AddSharedLinks();
+    Random random(1);
     for (const auto& title : catalog) {
       PlacedTitle placed{title};
       for (size_t i = 0; i < 3; ++i) {
-        placed.origins.push_back(nodes[(titles_.GetTitleCount() + i) % kOriginCount].hello.name());
+        const size_t site = (titles_.GetTitleCount() + i) % kSiteCount;
+        const size_t origin = site + kSiteCount * random.DrawIndex(kOriginCount / kSiteCount);
+        placed.origins.push_back(nodes[origin].hello.name());
       }
       titles_.Put(std::move(placed));
     }
@@ -98,7 +102,8 @@ class ModeledShard final : public ControllerEffects {
       const Instant time = ReadTurnTime();
       time > deadline ? ShedCall(id) : core_->HandleCall(id, std::move(call), time);
     };
-    if (!queue_->TryPush(is_play ? CorePriority::kPlay : CorePriority::kCall, std::move(job), now)) {
+    if (!queue_->TryPush(is_play ? CorePriority::kPlay : CorePriority::kCall, std::move(job),
+                         now)) {
       ShedCall(id);
     }
   }
@@ -131,7 +136,7 @@ class ModeledShard final : public ControllerEffects {
   double cpu_fraction = 1;
   std::deque<ModeledNode> nodes;  // The origins, and then the relays.
   Duration busy_time{};
-  Duration max_append_interval{};  // A standby takes over after 600 ms.
+  Duration max_append_interval{};                // A standby takes over after 600 ms.
   std::map<std::string, int64_t> change_counts;  // By plan option, or else by cause.
 
  private:
@@ -197,16 +202,21 @@ class ModeledShard final : public ControllerEffects {
   void ShedCall(CallId id) { SendReply(id, {.problem = Problem{ProblemReason::kOverloaded}}); }
 
   // A separate function, so that a profile shows the core's time apart from the model's.
-  [[gnu::noinline]] Instant RunCore(std::span<const CoreQueue::Job> jobs) {
+  [[gnu::noinline]] Instant RunCore(std::vector<CoreQueue::Job>& jobs) {
     turn_cpu_time_ = ReadCpuTime();
-    for (const CoreQueue::Job& job : jobs) job.run();
+    const auto run_jobs = [](std::span<const CoreQueue::Job> group) {
+      for (const CoreQueue::Job& job : group) job.run();
+    };
+    queue_->RunTurn(jobs, flush_duration_, run_jobs, [this] { return ReadTurnTime(); });
     const Instant flush_time = ReadTurnTime();
     core_->Flush(flush_time, flush_time - Instant());
-    return ReadTurnTime();
+    flush_duration_ = ReadTurnTime() - flush_time;
+    return flush_time + flush_duration_;
   }
 
   void RunTurn() {
-    const Instant end_time = RunCore(queue_->TakeJobs(0s));
+    std::vector<CoreQueue::Job> jobs = queue_->TakeJobs(0s);
+    const Instant end_time = RunCore(jobs);
     busy_time += end_time - std::exchange(now, end_time);
     for (auto& [delay, event] : std::exchange(output_, {})) Schedule(delay, std::move(event));
   }
@@ -267,6 +277,7 @@ class ModeledShard final : public ControllerEffects {
   Instant last_turn_time_;
   Instant last_append_time_;
   Duration turn_cpu_time_{};
+  Duration flush_duration_{};
 };
 
 }  // namespace wavelength

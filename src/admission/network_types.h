@@ -117,6 +117,10 @@ struct StreamPath {
   bool operator==(const StreamPath&) const = default;
 };
 
+// The most streams that one call replans, for all links together. The leader appends nothing
+// meanwhile, so this takes a fifth of the 600 ms after which its standby would take over.
+inline constexpr size_t kMaxReplanBatchSize = 1024;
+
 // Amounts are bits per second for a link and bytes for a buffer.
 struct ResourceUsage {
   int64_t reserved = 0;      // At the present time.

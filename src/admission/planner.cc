@@ -446,11 +446,11 @@ void Planner::LimitAccessRate(StreamId id, Rate rate, LedgerTime now) {
   components_->AdvanceTo(now).replanner.LimitAccessRate(id, rate);
 }
 
-std::vector<StreamChange> Planner::RunMaintenance(LedgerTime now) {
+std::vector<StreamChange> Planner::RunMaintenance(LedgerTime now, size_t batch_size) {
   components_->AdvanceTo(now);
   std::vector<StreamChange> changes;
   components_->replanner.ClearIdleLinks(changes);
-  components_->path_repair.RepairPaths(changes);
+  components_->path_repair.RepairPaths(batch_size / 2, changes);
   // A new leader must rank the cohorts before it evicts the copies that have no user.
   components_->window_policy.MaintainWindows(changes);
   components_->cache_policy.MaintainFills(changes);
@@ -458,8 +458,8 @@ std::vector<StreamChange> Planner::RunMaintenance(LedgerTime now) {
   return changes;
 }
 
-std::vector<StreamId> Planner::SelectStreamsToReplan(LedgerTime now) {
-  return components_->AdvanceTo(now).replanner.SelectStreams();
+std::vector<StreamId> Planner::SelectStreamsToReplan(LedgerTime now, size_t batch_size) {
+  return components_->AdvanceTo(now).replanner.SelectStreams(batch_size);
 }
 
 std::vector<StreamChange> Planner::ReplanStreams(std::span<const StreamProgress> streams,

@@ -96,11 +96,13 @@ class Planner {
 
   // Called every 20 ms and after a capacity change, on the leader. Bounded work per call.
   // Changes that need no progress: dequeues, queue timeouts, re-protection, cache fills, evictions.
-  std::vector<StreamChange> RunMaintenance(LedgerTime now);
+  // `batch_size` scales that bound, here and in SelectStreamsToReplan.
+  std::vector<StreamChange> RunMaintenance(LedgerTime now, size_t batch_size = kMaxReplanBatchSize);
   // Streams to replan for an overcommitment, a drain or an upgrade. The caller asks their relays
   // and passes the answers that come within 100 ms (and streams that are off plan) to
   // ReplanStreams, and does not call this again before then.
-  std::vector<StreamId> SelectStreamsToReplan(LedgerTime now);
+  std::vector<StreamId> SelectStreamsToReplan(LedgerTime now,
+                                              size_t batch_size = kMaxReplanBatchSize);
   std::vector<StreamChange> ReplanStreams(std::span<const StreamProgress> streams, LedgerTime now);
 
   // For a pending change: sets every field but the two generations.

@@ -79,7 +79,7 @@ bool HasVideoForDrain(const ReportedStream& reported) {
 
 }  // namespace
 
-std::vector<StreamId> BatchReplanner::SelectStreams() {
+std::vector<StreamId> BatchReplanner::SelectStreams(size_t batch_size) {
   std::vector<StreamId> ids;
   ExpectedLoads expected_loads;
   scan_.VisitEntries(streams_, ledger_.now(), [&](StreamTableEntry& entry) {
@@ -99,7 +99,7 @@ std::vector<StreamId> BatchReplanner::SelectStreams() {
     }
     return ids.size() < kMaxSelectedPerCall;
   });
-  renegotiator_.SelectStreams(ids);
+  renegotiator_.SelectStreams(batch_size, ids);
   access_limits_.SelectStreams(ids);
   std::ranges::sort(ids);
   ids.erase(std::unique(ids.begin(), ids.end()), ids.end());

@@ -20,7 +20,7 @@ class BatchReplanner {
         placer_(placer),
         renegotiator_(ledger, streams, placer, random) {}
 
-  std::vector<StreamId> SelectStreams();
+  std::vector<StreamId> SelectStreams(size_t batch_size);
   std::vector<StreamChange> ReplanStreams(std::span<const StreamProgress> reports);
   void ClearIdleLinks(std::vector<StreamChange>& changes) { renegotiator_.ClearIdleLinks(changes); }
   void LimitAccessRate(StreamId id, Rate rate) { access_limits_.SetLimit(id, rate); }

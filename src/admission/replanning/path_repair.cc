@@ -14,8 +14,6 @@ constexpr Duration kRetryInterval = 700ms;
 // The resume of such a stream searches all windows itself, so these attempts may be rare.
 constexpr Duration kPausedWindowRetryInterval = 5s;
 constexpr size_t kMaxAttemptsPerCall = 64;
-// Planning this many takes about 10 ms, half of the interval between two calls.
-constexpr size_t kMaxChangesPerCall = 512;
 // Checking a million streams twice a second takes a fifth of the thread. A large shard does so only
 // for kFastScanTime after a node's availability has changed or a stream has needed a repair.
 constexpr ptrdiff_t kSlowScanCountPerPeriod = 50'000;
@@ -76,7 +74,7 @@ PlacementFailure LeaveCacheFill(StreamPlacer& placer, const PlannedStream& strea
                             {priority, FetchChoice::kSameAsSend, stream.reservation.path.relay});
 }
 
-void PathRepair::RepairPaths(std::vector<StreamChange>& changes) {
+void PathRepair::RepairPaths(size_t max_change_count, std::vector<StreamChange>& changes) {
   attempt_count_ = 0;
   const LedgerTime now = ledger_.now();
   const ptrdiff_t scan_count = now < fast_scan_until_ ? PTRDIFF_MAX : kSlowScanCountPerPeriod;
@@ -88,7 +86,7 @@ void PathRepair::RepairPaths(std::vector<StreamChange>& changes) {
     if (titles) damaged_versions_ = titles->ListDamagedVersions();
   }
   UpdateLinksWithoutSpare();
-  const size_t max_change_count = changes.size() + kMaxChangesPerCall;
+  max_change_count += changes.size();
   const auto visit = [&](StreamTableEntry& entry) {
     if (now < entry.next_repair_time || !MayNeedRepair(entry)) return true;
     entry.next_repair_time = now + kRetryInterval;

@@ -23,7 +23,7 @@ class PathRepair {
   PathRepair(Ledger& ledger, StreamTable& streams, StreamPlacer& placer, Random& random)
       : ledger_(ledger), streams_(streams), placer_(placer), random_(random) {}
 
-  void RepairPaths(std::vector<StreamChange>& changes);
+  void RepairPaths(size_t max_change_count, std::vector<StreamChange>& changes);
 
  private:
   // Each returns the cause of the change that it made, if it made one.

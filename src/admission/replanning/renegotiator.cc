@@ -20,13 +20,11 @@ constexpr int64_t kSelectionFactor = 3;
 
 // A batch of this size takes 10 to 60 ms to plan.
 constexpr size_t kMaxBatchSize = 512;
-// Of all links' batches together. The leader appends nothing while it plans them, so this takes a
-// fifth of the 600 ms after which its standby would take over.
-constexpr size_t kMaxSelectedCount = 1024;
 // A larger round outlasts kMaxOvercommitmentDuration. Its moves would exceed what the other links
 // can prove meanwhile, and the leader would check each of them again until it is aborted.
-constexpr size_t kMaxTimelyRoundSize = 8 * kMaxSelectedCount;
-// If batches are slow, for example because relays are distant, they then grow to that size.
+constexpr size_t kMaxTimelyRoundSize = 8 * kMaxReplanBatchSize;
+// If batches are slow, for example because relays are distant, they then grow to
+// kMaxReplanBatchSize.
 constexpr Duration kMaxRoundDuration = 600ms;
 
 // Returns enough of `streams` to clear `link`, in a random order, so that each batch can remove an
@@ -62,7 +60,7 @@ std::vector<StreamId> SelectCandidates(Ledger& ledger, Random& random, ResourceI
 
 }  // namespace
 
-void Renegotiator::SelectStreams(std::vector<StreamId>& ids) {
+void Renegotiator::SelectStreams(size_t max_count, std::vector<StreamId>& ids) {
   const LedgerTime now = ledger_.now();
   std::vector<Round*> rounds;
   size_t total_size = 0;
@@ -91,8 +89,8 @@ void Renegotiator::SelectStreams(std::vector<StreamId>& ids) {
     rounds.push_back(&round);
   }
   for (Round* round : rounds) {
-    if (total_size > kMaxSelectedCount) {
-      round->batch_size = (round->batch_size * kMaxSelectedCount + total_size - 1) / total_size;
+    if (total_size > max_count) {
+      round->batch_size = (round->batch_size * max_count + total_size - 1) / total_size;
     }
     const std::span batch = std::span(round->remaining_ids).last(round->batch_size);
     ids.insert(ids.end(), batch.begin(), batch.end());
@@ -140,7 +138,7 @@ Renegotiator::Round Renegotiator::StartRound(ResourceId link,
 size_t Renegotiator::ChooseBatchSize(const Round& round) const {
   const size_t count = round.remaining_ids.size();
   const bool is_late = ledger_.now() >= round.start_time + kMaxRoundDuration;
-  const size_t max_size = is_late ? kMaxSelectedCount : kMaxBatchSize;
+  const size_t max_size = is_late ? kMaxReplanBatchSize : kMaxBatchSize;
   return count == 0 ? 0 : count / ((count + max_size - 1) / max_size);
 }
 

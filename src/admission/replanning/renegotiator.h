@@ -14,8 +14,9 @@ class Renegotiator {
   Renegotiator(Ledger& ledger, StreamTable& streams, StreamPlacer& placer, Random& random)
       : ledger_(ledger), streams_(streams), placer_(placer), random_(random) {}
 
-  // Appends the next batch of streams of each overcommitted link. Their total size is bounded.
-  void SelectStreams(std::vector<StreamId>& ids);
+  // Appends the next batch of streams of each overcommitted link. They total about `max_count` at
+  // most.
+  void SelectStreams(size_t max_count, std::vector<StreamId>& ids);
   // Removes that batch's share of each overcommitment, as far as its streams can. The changes of
   // paused streams, which are not among `streams`, are appended to `other_changes`.
   void ClearOvercommitments(std::span<ReportedStream> streams,

@@ -76,6 +76,7 @@ Leader::Leader(const ControllerOptions& options, ControllerEffects& effects,
 // Runs before each event, so that a leader that was paused fails its old calls before the result
 // of an old append can confirm them.
 void Leader::AdvanceClock(Instant now) {
+  context_.batch_sizer.AdvanceClock(now);
   if (now - std::exchange(context_.now, now) > kMaxEventInterval) viewers_.PostponeVanishing();
   if (!log_.IsStalled()) return;
   viewers_.PostponeVanishing();
@@ -213,6 +214,7 @@ void Leader::Flush(Connectivity connectivity, Instant now, Duration unix_time) {
     next_timer_time_ = now + kTimerInterval;
     RunTimers();
   }
+  if (replanner_.is_round_due() && !log_.IsStalled()) replanner_.StartRound();
   if (log_.CanSealBatch()) {
     // In this order, a change is checked against exactly the capacity records that precede it.
     sessions_.LogCapacities();
@@ -248,7 +250,8 @@ void Leader::RunMaintenance() {
   }
   title_enforcer_.RunTimers();
   replanner_.StartRound();
-  for (const StreamChange& change : planner.RunMaintenance(ledger_time)) {
+  for (const StreamChange& change :
+       planner.RunMaintenance(ledger_time, context_.batch_sizer.size())) {
     if (change.cause == pb::CAUSE_DEQUEUE || change.cause == pb::CAUSE_QUEUE_TIMEOUT) {
       call_handler_.SubmitQueueDecision(title_enforcer_.ReviseQueueDecision(change));
     } else {

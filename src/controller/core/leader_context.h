@@ -1,5 +1,6 @@
 #pragma once
 
+#include "controller/core/batch_sizer.h"
 #include "controller/core/controller_effects.h"
 #include "controller/core/shard_state.h"
 
@@ -21,6 +22,7 @@ struct LeaderContext {
   // The local time at which the Unix time was 0, as of the last flush. No node has a session, and
   // so no play is admitted, before the first one.
   Instant unix_origin;
+  BatchSizer batch_sizer;
 
   LedgerTime ledger_time() const { return now - ledger_origin; }
   Duration unix_time() const { return now - unix_origin; }

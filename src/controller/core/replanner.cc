@@ -3,8 +3,6 @@
 namespace wavelength {
 namespace {
 
-// The leader appends nothing during a round, so that must be far shorter than a takeover's timeout.
-constexpr size_t kMaxRequestsPerRound = 1024;
 constexpr Duration kResumeInterval = 500ms;
 // A suspended player waits this long for its own relay while another has capacity. It may be able
 // to reconnect although it has not said so.
@@ -47,9 +45,9 @@ void Replanner::RequestResumes() {
   }
 }
 
-Replanner::Requests Replanner::TakeRequests() {
+Replanner::Requests Replanner::TakeRequests(size_t max_count) {
   Requests requests;
-  while (!requests_.empty() && requests.size() < kMaxRequestsPerRound) {
+  while (!requests_.empty() && requests.size() < max_count) {
     const auto next = requests_.upper_bound(last_taken_id_);
     Requests::node_type request =
         requests_.extract(next == requests_.end() ? requests_.begin() : next);
@@ -61,9 +59,13 @@ Replanner::Requests Replanner::TakeRequests() {
 
 void Replanner::StartRound() {
   if (is_round_running_) return;
+  is_round_due_ = false;
   RequestResumes();
-  std::vector<StreamId> ids = context_.planner.SelectStreamsToReplan(context_.ledger_time());
-  Requests requests = TakeRequests();
+  const size_t batch_size = context_.batch_sizer.size();
+  std::vector<StreamId> ids =
+      context_.planner.SelectStreamsToReplan(context_.ledger_time(), batch_size);
+  // Clearing a link has a deadline, and most reported streams keep playing while they wait.
+  Requests requests = TakeRequests(batch_size - std::min(ids.size(), batch_size * 3 / 4));
   for (const auto& [id, request] : requests) ids.push_back(id);
   if (ids.empty()) return;
   is_round_running_ = true;
@@ -74,6 +76,7 @@ void Replanner::StartRound() {
 
 void Replanner::FinishRound(const Requests& requests, std::vector<ReportedProgress> answers) {
   is_round_running_ = false;
+  is_round_due_ = answers.size() >= BatchSizer::kMinSize / 2;
   Requests unserved = requests;
   std::vector<StreamProgress> streams;
   boost::unordered_flat_map<StreamId, std::pair<size_t, const Request*>> index_and_request;
@@ -102,6 +105,10 @@ void Replanner::FinishRound(const Requests& requests, std::vector<ReportedProgre
     streams.push_back(std::move(answer.progress));
   }
 
+  if (!streams.empty()) {
+    context_.batch_sizer.BeginBatch(streams.size(), streams.front().control_timing.round_trip,
+                                    context_.now);
+  }
   for (const StreamChange& change :
        context_.planner.ReplanStreams(streams, context_.ledger_time())) {
     const auto found = index_and_request.find(change.stream_id);

@@ -23,6 +23,8 @@ class Replanner {
   void RequestReplan(StreamId id, ReplanReason reason);
   // Does nothing during a round.
   void StartRound();
+  // True after a large round, whose successor should not wait for the next timer.
+  bool is_round_due() const { return is_round_due_; }
 
  private:
   struct Request {
@@ -34,7 +36,7 @@ class Replanner {
   // A suspended player that has kept its connection makes no call, and its relay no report.
   void RequestResumes();
   // Successive calls take turns through a long list.
-  Requests TakeRequests();
+  Requests TakeRequests(size_t max_count);
   void FinishRound(const Requests& requests, std::vector<ReportedProgress> answers);
   // Handles a request that pauses or resumes its stream; returns false for any other.
   bool ChangePauseState(const Request& request, const ReportedProgress& answer);
@@ -50,6 +52,7 @@ class Replanner {
   StreamId last_taken_id_ = 0;
   Instant next_resume_time_;
   bool is_round_running_ = false;
+  bool is_round_due_ = false;
 };
 
 }  // namespace wavelength

@@ -8,19 +8,21 @@ namespace {
 
 struct QueueLimits {
   size_t max_length;
-  Duration max_burst_time;   // A queue that is not empty for longer has an eighth of max_length.
-  size_t max_jobs_per_turn;  // Bounds the time between two flushes of the core.
+  Duration max_burst_time;  // A queue that is not empty for longer has an eighth of max_length.
+  size_t max_taken_count;   // Bounds the time between two flushes of the core.
 };
 
 // By CorePriority. Under overload the queue of plays is served least, and so fills first.
 constexpr std::array<QueueLimits, 4> kLimits{{
     {16, Duration::max(), 16},
     {100'000, Duration::max(), 4096},
-    {100'000, 2s, 128},
+    {100'000, 2s, 64},
     {4096, 100ms, 16},
 }};
 
 constexpr Duration kMaxInputDelay = 1s;
+// As long as a batch of background changes; see BatchSizer.
+constexpr Duration kMaxCallTimePerTurn = 50ms;
 
 }  // namespace
 
@@ -47,25 +49,45 @@ bool CoreQueue::TryPush(CorePriority priority, Job job, Instant now) {
       return false;
     }
     if (flow.empty()) queue.active_indexes.push_back(job.flow_index);
+    job.priority = priority;
     flow.push_back({std::move(job), now});
   }
   job_added_.notify_one();
   return true;
 }
 
-std::vector<CoreQueue::Job> CoreQueue::TakeJobs(Duration timeout) {
+std::vector<CoreQueue::Job> CoreQueue::TakeJobs(Duration timeout, CorePriority first_priority) {
   std::unique_lock lock(mutex_);
-  job_added_.wait_for(lock, timeout,
-                      [&] { return !std::ranges::all_of(queues_, &FairQueue::IsEmpty); });
+  job_added_.wait_for(lock, timeout, [&] {
+    return timeout == 0s || !std::ranges::all_of(queues_, &FairQueue::IsEmpty);
+  });
   std::vector<Job> jobs;
-  for (size_t index = 0; index < queues_.size(); ++index) {
-    const size_t max_job_count = jobs.size() + kLimits[index].max_jobs_per_turn;
+  for (auto index = static_cast<size_t>(first_priority); index < queues_.size(); ++index) {
+    const size_t max_job_count = jobs.size() + kLimits[index].max_taken_count;
     while (jobs.size() < max_job_count && !queues_[index].IsEmpty()) {
       Job job = queues_[index].PopJob();
       if (!job.is_claimed || !job.is_claimed->exchange(true)) jobs.push_back(std::move(job));
     }
   }
   return jobs;
+}
+
+void CoreQueue::RunTurn(std::vector<Job>& jobs, Duration flush_duration,
+                        const std::function<void(std::span<const Job>)>& run_jobs,
+                        const std::function<Instant()>& read_clock) {
+  const auto first_call = std::ranges::lower_bound(jobs, CorePriority::kCall, {}, &Job::priority);
+  const Instant start_time = read_clock();
+  run_jobs({jobs.begin(), first_call});
+  const Instant call_time = read_clock();
+  const Instant end_time =
+      call_time + std::min(flush_duration + (call_time - start_time), kMaxCallTimePerTurn);
+  run_jobs({first_call, jobs.end()});
+  while (read_clock() < end_time) {
+    std::vector<Job> calls = TakeJobs(0s, CorePriority::kCall);
+    if (calls.empty()) return;
+    run_jobs(calls);
+    std::ranges::move(calls, std::back_inserter(jobs));
+  }
 }
 
 bool CoreQueue::IsEmpty() {

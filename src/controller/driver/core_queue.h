@@ -7,6 +7,7 @@
 #include <functional>
 #include <memory>
 #include <mutex>
+#include <span>
 #include <vector>
 
 #include "base/units.h"
@@ -36,14 +37,24 @@ class CoreQueue {
     // Optional, and kept alive by `input`. TakeJobs sets it, and discards the job if its submitter
     // has withdrawn it by setting it first.
     std::atomic<bool>* is_claimed = nullptr;
+    CorePriority priority = CorePriority::kCall;  // TryPush sets it.
   };
 
   // Returns false, without adding `job`, if its flow has its share of the queue's length. A queue
   // may grow longer in a burst than under a lasting overload, where its length adds only delay.
   bool TryPush(CorePriority priority, Job job, Instant now);
 
-  // Waits up to `timeout` for a job, and then takes a bounded number of each priority.
-  std::vector<Job> TakeJobs(Duration timeout);
+  // Waits up to `timeout` for a job, and then takes a bounded number of each priority from
+  // `first_priority` on.
+  std::vector<Job> TakeJobs(Duration timeout,
+                            CorePriority first_priority = CorePriority::kStoreResult);
+
+  // Passes `jobs`, which TakeJobs has returned, to `run_jobs`. Waiting calls and plays follow, and
+  // are appended to `jobs`, until they have had as much time as the other jobs and the last flush,
+  // which took `flush_duration`. So background work cannot starve them, nor they it.
+  void RunTurn(std::vector<Job>& jobs, Duration flush_duration,
+               const std::function<void(std::span<const Job>)>& run_jobs,
+               const std::function<Instant()>& read_clock);
 
   bool IsEmpty();
 

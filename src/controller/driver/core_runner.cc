@@ -165,15 +165,18 @@ void CoreRunner::RunJobs(std::span<const CoreQueue::Job> jobs) {
 
 void CoreRunner::RunCore(const std::stop_token& stop) {
   pthread_setname_np(pthread_self(), "core");
+  Duration flush_duration{};
   while (!stop.stop_requested()) {
     std::vector<CoreQueue::Job> jobs = queue_.TakeJobs(kMaxFlushInterval);
     const Instant start_time = ReadClock();
     command_suffix_ = fence_.GetCommandSuffix();
-    RunJobs(jobs);
+    queue_.RunTurn(jobs, flush_duration, std::bind_front(&CoreRunner::RunJobs, this), ReadClock);
     if (has_dropped_call_.exchange(false) || queue_.CheckForMissedInput(start_time)) {
       core_.HandleDroppedCalls();
     }
-    core_.Flush(ReadClock(), ReadUnixTime());
+    const Instant flush_time = ReadClock();
+    core_.Flush(flush_time, ReadUnixTime());
+    flush_duration = ReadClock() - flush_time;
     if (!jobs.empty() || !output_.replied_calls.empty() || !output_.command_sizes.empty()) {
       TurnOutput output{std::exchange(output_.replied_calls, {}), output_.command_sizes,
                         output_.command_data};

@@ -24,5 +24,30 @@ TEST(SlowLeaderTest, TimeInWhichTheLeaderDidNotRunIsNoSilenceOfAViewer) {
   EXPECT_FALSE(shard.HasReservations());
 }
 
+TEST(SlowLeaderTest, BlamesNoNodeForAnswersThatItHasNotRead) {
+  ScriptedShard shard;
+  shard.controllers[1].core.reset();
+  for (ScriptedNode& node : shard.nodes) node.round_trip = 10ms;
+  shard.RunFor(5s);
+  const auto count_up_nodes = [&] {
+    return std::ranges::count(shard.controllers[0].core->GetStatus(shard.now).nodes,
+                              NodeAvailability::kUp, &NodeStatus::availability);
+  };
+  const CallId play = shard.StartCall(MakePlayCall(1));
+  shard.RunFor(2ms);
+
+  shard.now += 550ms;
+  shard.controllers[0].core->Flush(shard.now, shard.GetUnixTime());
+  EXPECT_EQ(count_up_nodes(), shard.nodes.size());
+  EXPECT_EQ(GetReason(shard.WaitForReply(play)), std::nullopt);
+
+  shard.GetNode("relay-0").is_responsive = false;
+  for (int turn = 0; turn < 25; ++turn) {
+    shard.now += 100ms;
+    shard.RunFor(12ms);
+  }
+  EXPECT_EQ(count_up_nodes(), shard.nodes.size() - 1);
+}
+
 }  // namespace
 }  // namespace wavelength

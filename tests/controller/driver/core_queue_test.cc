@@ -23,6 +23,27 @@ TEST(CoreQueueTest, ShedsPlaysAndStillServesOtherCallsFirst) {
   EXPECT_TRUE(push_job(CorePriority::kPlay));
 }
 
+// Each play takes 100 us. Returns the number that one turn runs, of 1,000 that wait.
+size_t CountPlaysOfTurn(Duration message_duration, Duration flush_duration) {
+  CoreQueue queue;
+  Instant now;
+  for (int i = 0; i < 1000; ++i) queue.TryPush(CorePriority::kPlay, {[&] { now += 100us; }}, now);
+  queue.TryPush(CorePriority::kNodeMessage, {[&] { now += message_duration; }}, now);
+  std::vector<CoreQueue::Job> jobs = queue.TakeJobs(0s);
+  const auto run_jobs = [](std::span<const CoreQueue::Job> group) {
+    for (const CoreQueue::Job& job : group) job.run();
+  };
+  queue.RunTurn(jobs, flush_duration, run_jobs, [&] { return now; });
+  return jobs.size() - 1;
+}
+
+TEST(CoreQueueTest, GivesWaitingPlaysAsMuchTimeAsOtherWorkUpToALimit) {
+  EXPECT_EQ(CountPlaysOfTurn(0s, 0s), 16);
+  EXPECT_EQ(CountPlaysOfTurn(32ms, 0s), 320);
+  EXPECT_EQ(CountPlaysOfTurn(16ms, 16ms), 320);
+  EXPECT_EQ(CountPlaysOfTurn(500ms, 0s), 512);
+}
+
 TEST(CoreQueueTest, ShedsPlaysOnlyBehindALongDelayedQueue) {
   CoreQueue queue;
   const auto push_play = [&](Duration time) {

@@ -30,8 +30,6 @@ constexpr Duration kStreamRetryTimeout = 2500ms;
 constexpr Duration kMaxPlayForwardingDelay = 5s;
 // A player may have repeated an older call elsewhere. Only a number would show that.
 constexpr Duration kMaxUnnumberedCallDelay = 1s;
-// Thousands of calls wait through a takeover, and the oldest are answered before all are planned.
-constexpr ptrdiff_t kMaxRetriesPerFlush = 1024;
 // Every viewer of a failed region keeps calling. Beyond this many waiting calls, theirs are refused
 // at once, so that they neither delay the retries of other regions nor pass for a burst of plays.
 constexpr size_t kMaxRetriesWithoutRelay = kMinBurstSize / 2;
@@ -750,10 +748,13 @@ void CallHandler::RunTimers() {
   while (!long_poll_deadlines_.empty() && long_poll_deadlines_.begin()->first <= context_.now) {
     ExpireLongPoll(long_poll_deadlines_.extract(long_poll_deadlines_.begin()).mapped());
   }
-  const ptrdiff_t max_retry_count = sessions_.IsTakeoverComplete() ? kMaxRetriesPerFlush : 0;
+  // Thousands of calls wait through a takeover, and the oldest are answered before all are planned.
+  const auto max_retry_count =
+      static_cast<ptrdiff_t>(sessions_.IsTakeoverComplete() ? context_.batch_sizer.size() : 0);
   const auto retries_end = retries_.begin() + std::min(std::ssize(retries_), max_retry_count);
   const std::vector<CallId> due_retries(retries_.begin(), retries_end);
   retries_.erase(retries_.begin(), retries_end);
+  context_.batch_sizer.BeginBatch(due_retries.size(), /*round_trip=*/0s, context_.now);
   for (const CallId id : due_retries) ExecuteCall(id);
   for (pb::LogRecord& summary : log_limiter_.TakeDueSummaries(context_.now)) {
     log_.Append(std::move(summary));

@@ -23,6 +23,8 @@ constexpr size_t kMaxSilentNodesPerCommand = 64;
 // With 400 origins, writing the peer lists of 750 relays at once takes half a second.
 constexpr int kMaxPeerListsPerTimer = 16;
 constexpr Duration kLedgerTimeAdoptionPeriod = 3s;
+// Twice the longest interval between two RunTimers of a leader that is neither busy nor paused.
+constexpr Duration kMaxTimerInterval = 50ms;
 
 bool HaveSameRates(const pb::LinkCapacity& left, const pb::LinkCapacity& right) {
   return left.measured_bps() == right.measured_bps() && left.limit_bps() == right.limit_bps();
@@ -187,7 +189,7 @@ void NodeSessions::HandleAcknowledgement(NodeIndex node, const pb::NodeMessage& 
     for (const CapacityHold& hold : dependents.holds) context_.planner.ReleaseHold(hold);
     for (const AcknowledgementCallback& callback : dependents.callbacks) callback(true);
   }
-  if (IsUp(node) || IsOverdue(node)) return;
+  if (IsUp(node) || IsOverdue(node, context_.now)) return;
 
   if (!IsTakeoverComplete()) {
     const Duration max_gap =
@@ -248,14 +250,14 @@ Duration NodeSessions::GetAcknowledgementTimeout(NodeIndex node) const {
 
 // Each acknowledgement restarts the timeout of a node that is up, so a growing queue on its link
 // does not make it unreachable. Any other node must first catch up with its commands.
-bool NodeSessions::IsOverdue(NodeIndex node) const {
+bool NodeSessions::IsOverdue(NodeIndex node, Instant input_time) const {
   const Session& session = sessions_[node];
   if (session.unacknowledged.empty()) return false;
-  const Duration command_age = context_.now - session.unacknowledged.front().sent_at;
+  const Duration command_age = input_time - session.unacknowledged.front().departure_time;
   const Duration timeout = GetAcknowledgementTimeout(node);
   if (command_age <= timeout) return false;
   return !IsUp(node) || command_age > kNodeDownTimeout ||
-         context_.now - session.last_acknowledged > timeout;
+         input_time - session.last_acknowledged > timeout;
 }
 
 bool NodeSessions::HasCurrentCapacity(NodeIndex node) const {
@@ -310,9 +312,18 @@ void NodeSessions::RunTimers() {
   peer_list_count_ = 0;
   const size_t existing_count = context_.nodes.existing_count();
   if (std::exchange(existing_count_, existing_count) != existing_count) InvalidatePeerSelection();
+  // A long turn delays its commands, and the answers that arrive meanwhile are still unread.
+  // Blaming the nodes would abort their pending changes, and make their viewers fail over.
+  const Instant last_timer_time = std::exchange(last_timer_time_, context_.now);
+  const Instant input_time = std::min(context_.now, last_timer_time + kMaxTimerInterval);
   for (NodeIndex node = 0; node < sessions_.size(); ++node) {
     Session& session = sessions_[node];
-    if (IsOverdue(node)) {
+    if (input_time < context_.now) {
+      for (SentCommand& command : session.unacknowledged) {
+        if (command.sent_at >= last_timer_time) command.departure_time = context_.now;
+      }
+    }
+    if (IsOverdue(node, input_time)) {
       MarkUnreachable(node);
     } else if (session.connection != 0 && context_.now - session.last_sent >= kCommandInterval) {
       GetNextCommand(node);
@@ -321,7 +332,7 @@ void NodeSessions::RunTimers() {
     UpdateCapacityAge(node);
     if (IsUp(node)) continue;
 
-    if (context_.now - session.last_seen <= kNodeDownTimeout) {
+    if (input_time - session.last_seen <= kNodeDownTimeout) {
       SetReachability(node, NodeAvailability::kUnreachable);
       if (IsTakeoverComplete()) silent_nodes_.push_back(node);
       continue;
@@ -409,7 +420,8 @@ void NodeSessions::SendNextCommand(NodeIndex node) {
 
   context_.effects.SendCommand(session.connection, command);
   session.last_sent = context_.now;
-  session.unacknowledged.push_back({command.sequence(), context_.now, command.query_all_streams(),
+  session.unacknowledged.push_back({command.sequence(), context_.now, context_.now,
+                                    command.query_all_streams(),
                                     std::exchange(session.next_dependents, {})});
 }
 

@@ -80,6 +80,7 @@ class NodeSessions {
   struct SentCommand {
     uint64_t sequence = 0;
     Instant sent_at;
+    Instant departure_time;  // No earlier than the end of a long turn that has sent it.
     bool queries_all_streams = false;
     CommandDependents dependents;
   };
@@ -118,7 +119,8 @@ class NodeSessions {
   void RecordRoundTrip(NodeIndex node, const SentCommand& command, LedgerTime node_time);
   void AdoptLedgerTime(LedgerTime node_estimate);
   Duration GetAcknowledgementTimeout(NodeIndex node) const;
-  bool IsOverdue(NodeIndex node) const;
+  // `input_time` is the time up to which this leader has read its nodes' messages.
+  bool IsOverdue(NodeIndex node, Instant input_time) const;
   void UpdateCapacityAge(NodeIndex node);
   void MarkUnreachable(NodeIndex node);
   void SetReachability(NodeIndex node, NodeAvailability reachability);
@@ -139,6 +141,7 @@ class NodeSessions {
   size_t up_count_ = 0;
   size_t existing_count_ = context_.nodes.existing_count();  // At the last RunTimers.
   Instant takeover_deadline_;
+  Instant last_timer_time_ = context_.now;
   std::set<NodeIndex> nodes_with_unlogged_capacity_;
   RoundTripEstimator shard_round_trip_{kSlowestBackbonePath};
 };
