@@ -45,4 +45,4 @@ The aim is a quarter of about 650. We measured the archive of 132,000 plays in 1
 | The first of those without any schedule | 195 |
 
 Schedules, IDs and keys are nearly random, so compression alone cannot reach the aim, and was not built. The archive would also have to omit the snapshots and the schedules, but
-`GET /v1/log` is documented to return both, and the checker needs the schedules. `status` now warns when the size limit shortens the retention.
+`GET /v1/log` is documented to return the batches with their exact schedules, which the checker needs. `status` now warns when the size limit shortens the retention.
