@@ -162,7 +162,10 @@ struct Planner::Components {
     PlacementFailure failure = queue.FindWaitingShortage(*stream.region);
     queues_for_probe |= failure.has_value();
     if (!failure) failure = placer.PlanAdmission(stream);
-    if (failure && !queues_for_probe && !AdmissionQueue::PermitsQueueing(max_wait) &&
+    // A play that lacks only a proof requests the spare only if no queue can await that proof.
+    if (failure && !queues_for_probe &&
+        (failure->reason != RefusalReason::kUnmeasured ||
+         !AdmissionQueue::PermitsQueueing(max_wait)) &&
         RequestSpareOfOtherShards(stream, *failure)) {
       return MakeRefusal({RefusalReason::kUnmeasured});
     }
@@ -626,8 +629,8 @@ Rate Planner::GetDemand(ResourceId link, LedgerTime now) {
   return ComputeDemand(components_->AdvanceTo(now).ledger, link);
 }
 
-double Planner::GetRequiredFraction(ResourceId link, LedgerTime now) {
-  return ComputeRequiredFraction(components_->AdvanceTo(now).ledger, link);
+double Planner::GetRequiredFraction(ResourceId link, Rate min_measured, LedgerTime now) {
+  return ComputeRequiredFraction(components_->AdvanceTo(now).ledger, link, min_measured);
 }
 
 double Planner::GetTransientFraction(ResourceId link, LedgerTime now) {
@@ -651,9 +654,9 @@ Rate Planner::GetMaxLoggedLoad(ResourceId link, LedgerTime now) {
 }
 
 bool Planner::HasWaitingStreams(ResourceId link, LedgerTime now) {
-  const LedgerResource& resource = components_->AdvanceTo(now).ledger.GetResource(link);
+  LedgerResource& resource = components_->AdvanceTo(now).ledger.GetResource(link);
   // The others must admit nobody until they have returned what this shard's floors require.
-  return resource.waiters.FindFirstReason() ||
+  return (resource.waiters.FindFirstReason() && !HasRoomForWaiters(resource)) ||
          resource.budget.GetOtherShards(now).has_returning_viewers;
 }
 

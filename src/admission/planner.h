@@ -151,8 +151,9 @@ class Planner {
   ResourceUsage GetUsage(ResourceId resource, LedgerTime now);
 
   // For sharing a link with other shards. The least fraction of the link's present budget with
-  // which its reservations, backups, floors and holds are valid; above 1 if they need more.
-  double GetRequiredFraction(ResourceId link, LedgerTime now);
+  // which its reservations, backups, floors and holds are valid; above 1 if they need more. A
+  // measured rate below `min_measured` counts as that rate.
+  double GetRequiredFraction(ResourceId link, Rate min_measured, LedgerTime now);
   // The part of that fraction that startups are about to release. 0 on a link with ample room.
   double GetTransientFraction(ResourceId link, LedgerTime now);
   Rate GetPeakLoad(ResourceId link, LedgerTime now);
@@ -160,7 +161,7 @@ class Planner {
   // The most that the log holds on the link, or can hold until its measured capacity rises.
   Rate GetMaxLoggedLoad(ResourceId link, LedgerTime now);
   // Whether cache fills wait for capacity on the link, or admitted streams do: for an upgrade, for
-  // a backup or to continue.
+  // a backup or to continue. False while this shard's share has ample room for them.
   bool HasWaitingStreams(ResourceId link, LedgerTime now);
   // Whether admitted streams wait for the link in order to continue, which precedes upgrades.
   bool HasReturningViewers(ResourceId link, LedgerTime now);

@@ -24,6 +24,18 @@ TEST(ShareRequestTest, BackupThatASharedLinkExcludesRequestsNoOrigin) {
   EXPECT_FALSE(HasWaitingStreamsOnAnOrigin(network));
 }
 
+TEST(ShareRequestTest, UpgradeThatAwaitsOnlyAProofRequestsNoOrigin) {
+  TestNetwork network({.admission = {.max_cache_fraction = 0}, .origin_count = 1});
+  for (int index = 0; index < 10; ++index) network.PlayTitle(0, network.MakeRequest());
+  network.SetLimit({0}, 10_Mbps);
+  network.RunFor(5s);
+  network.nodes[0].egress = {.measured = 10_Mbps, .limit = 1_Gbps};
+  network.planner.SetNode(0, network.nodes[0], network.now);
+  network.RunFor(25s);
+  ASSERT_EQ(network.planner.GetUsage({0}, network.now).closure, ClosureReason::kUpgrade);
+  EXPECT_FALSE(network.planner.HasWaitingStreams({0}, network.now));
+}
+
 TEST(ShareRequestTest, BackupThatARegionsLinkExcludesClosesNoOtherRegion) {
   TestNetwork network({.admission = {.max_cache_fraction = 0},
                        .origin_count = 2,

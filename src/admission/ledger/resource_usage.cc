@@ -45,13 +45,16 @@ void AddForecast(LoadScale scale, auto get_block, std::vector<int64_t>& forecast
   }
 }
 
+// Returning viewers are exempt from the floor limit and may use the spare, so neither keeps a share
+// from those of another shard.
+bool YieldsToReturningViewers(const Ledger& ledger, const LedgerResource& link) {
+  return link.budget.GetOtherShards(ledger.now()).has_returning_viewers &&
+         !link.waiters.HasReturningViewers();
+}
+
 // The added units cover the rounding of a reduced budget and of its floor limit.
 double ComputeFloorFraction(const Ledger& ledger, LedgerResource& link) {
-  // Returning viewers are exempt from the floor limit, so it must not keep a share from them.
-  if (link.budget.GetOtherShards(ledger.now()).has_returning_viewers &&
-      !link.waiters.HasReturningViewers()) {
-    return 0;
-  }
+  if (YieldsToReturningViewers(ledger, link)) return 0;
   return (link.GetBounds().floor + 2.0) / std::max(link.budget.floor_limit, 1);
 }
 
@@ -79,13 +82,25 @@ Rate ComputeDemand(Ledger& ledger, ResourceId link) {
   return Rate(ledger.scale().ConvertToAmount(FindPeakDemand(resource) + unmeasured));
 }
 
-double ComputeRequiredFraction(Ledger& ledger, ResourceId link) {
+double ComputeRequiredFraction(Ledger& ledger, ResourceId link, Rate min_measured) {
   LedgerResource& resource = ledger.GetResource(link);
   const ResourceBudget& budget = resource.budget;
-  if (budget.measured == 0) return 1;
-  const double demand = ledger.scale().ConvertLoad(ComputeDemand(ledger, link).count());
-  return std::max((demand + budget.held + 1) / budget.measured,
-                  ComputeFloorFraction(ledger, resource));
+  const LoadUnits measured =
+      std::max(budget.measured, ledger.scale().ConvertCapacity(min_measured.count()));
+  if (measured == 0) return 1;
+  const double demand = YieldsToReturningViewers(ledger, resource)
+                            ? resource.FindPeakLoad()
+                            : ledger.scale().ConvertLoad(ComputeDemand(ledger, link).count());
+  return std::max((demand + budget.held + 1) / measured, ComputeFloorFraction(ledger, resource));
+}
+
+bool HasRoomForWaiters(LedgerResource& link) {
+  if (link.waiters.Contains(WaiterKind::kReturningViewer)) return false;
+  const WaiterClaim claim = link.waiters.SumClaimsAhead(WaiterKind::kPlay);
+  const LoadBounds bounds = link.GetBounds();
+  // The other half covers the requests that enter the list once these waiters have left it.
+  return bounds.peak_demand + link.budget.held + claim.load <= link.budget.limit / 2 &&
+         bounds.floor + claim.floor <= link.budget.floor_limit / 2;
 }
 
 double ComputeTransientFraction(Ledger& ledger, ResourceId link) {

@@ -16,7 +16,10 @@ double FindLoadDecline(LedgerResource& link);
 
 Rate ComputePeakLoad(Ledger& ledger, ResourceId link);
 Rate ComputeDemand(Ledger& ledger, ResourceId link);
-double ComputeRequiredFraction(Ledger& ledger, ResourceId link);
+double ComputeRequiredFraction(Ledger& ledger, ResourceId link, Rate min_measured = {});
+// Whether the limit of `link` certainly carries its load and its waiters, which then lack only a
+// proof.
+bool HasRoomForWaiters(LedgerResource& link);
 double ComputeTransientFraction(Ledger& ledger, ResourceId link);
 ResourceUsage ComputeUsage(Ledger& ledger, ResourceId id);
 

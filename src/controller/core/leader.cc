@@ -13,6 +13,8 @@ constexpr size_t kMaxOpenCallsForPlay = 50'000;
 constexpr size_t kMaxOpenCalls = 200'000;
 // After a longer time without an event, the controller was not running and has unread input.
 constexpr Duration kMaxEventInterval = 1s;
+// Without an event for this long, the controller can have missed the batch of a proof.
+constexpr Duration kMinPauseTime = 100ms;
 
 Problem MakeStoreProblem() {
   return MakeTransientProblem(ProblemReason::kStoreUnavailable,
@@ -77,7 +79,9 @@ Leader::Leader(const ControllerOptions& options, ControllerEffects& effects,
 // of an old append can confirm them.
 void Leader::AdvanceClock(Instant now) {
   context_.batch_sizer.AdvanceClock(now);
-  if (now - std::exchange(context_.now, now) > kMaxEventInterval) viewers_.PostponeVanishing();
+  const Duration event_interval = now - std::exchange(context_.now, now);
+  if (event_interval >= kMinPauseTime) context_.resume_time = now;
+  if (event_interval > kMaxEventInterval) viewers_.PostponeVanishing();
   if (!log_.IsStalled()) return;
   viewers_.PostponeVanishing();
   if (calls_.size() > 0) calls_.FailAll(MakeStoreProblem());

@@ -23,6 +23,7 @@ struct LeaderContext {
   // so no play is admitted, before the first one.
   Instant unix_origin;
   BatchSizer batch_sizer;
+  Instant resume_time = Instant::min();  // When the last pause of this process ended.
 
   LedgerTime ledger_time() const { return now - ledger_origin; }
   Duration unix_time() const { return now - unix_origin; }

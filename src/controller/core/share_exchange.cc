@@ -242,6 +242,10 @@ void ShareExchange::HandleNotices(ResourceId link, std::span<const pb::ShareNoti
   }
 }
 
+Rate ShareExchange::GetBaseSpare() const {
+  return kBaseSpare.ScaleBy(link_writer_.layout().byte_scale);
+}
+
 Rate ShareExchange::GetWholeLimit(ResourceId link) const {
   if (link.is_shared_link()) return GetSharedLink(link).GetLimit().value_or(Rate());
   const NodeEntry& origin = context_.nodes[link.node];
@@ -351,6 +355,7 @@ pb::ShareNotice ShareExchange::MakeNotice(ResourceId link) {
   notice.set_requests_spare(notice.has_waiting_streams()
                                 ? context_.planner.HasReturningViewers(link, now)
                                 : context_.planner.RequestsSpare(link, now));
+  notice.set_demand_bps(context_.planner.GetDemand(link, now).count());
   if (link.is_shared_link()) {
     DescribeSharedLink(link, notice);
   } else {
@@ -368,7 +373,6 @@ pb::ShareNotice ShareExchange::MakeNotice(ResourceId link) {
 void ShareExchange::DescribeSharedLink(ResourceId link, pb::ShareNotice& notice) const {
   const SharedLinkEntry& entry = GetSharedLink(link);
   notice.set_shared_link(entry.name());
-  notice.set_demand_bps(context_.planner.GetDemand(link, context_.ledger_time()).count());
   if (!IsDivided(link)) return;
   notice.set_awaits_share(entry.record.awaits_share());
   if (!entry.is_enforced) notice.set_max_load_bps(notice.peak_load_bps());
@@ -389,7 +393,14 @@ double ShareExchange::ComputeRequiredShare(ResourceId link, const pb::ShareNotic
   if (IsEnforced(link)) {
     const uint32_t share_ppm =
         link.is_shared_link() ? GetSharedLink(link).ComputeUsableShare() : notice.share_ppm();
-    return share_ppm * context_.planner.GetRequiredFraction(link, context_.ledger_time());
+    // A pause of a node lowers `measured` until the next proof, which covers this rate. Against the
+    // lower one, any shard would require the whole link, and the others would give up their shares.
+    const Rate next_proof = std::min(Rate(notice.demand_bps()) + SumOtherDemands(link) +
+                                         GetBaseSpare() * context_.options.shard_count,
+                                     GetWholeLimit(link));
+    const Rate min_measured(MultiplyDivideFloor(next_proof.count(), share_ppm, kWholeSharePpm));
+    return share_ppm *
+           context_.planner.GetRequiredFraction(link, min_measured, context_.ledger_time());
   }
   // Nothing limits this shard's streams, so the others must leave room for them.
   int64_t limit_bps = notice.limit_bps();
@@ -456,7 +467,7 @@ void ShareExchange::ReclaimRemovedShares(ResourceId link, Exchange& exchange) {
 
 void ShareExchange::DonateSurplus(ResourceId link, Exchange& exchange) {
   const std::vector<pb::ShareNotice> notices = ListCurrentNotices(link, exchange);
-  const Rate base_spare = kBaseSpare.ScaleBy(link_writer_.layout().byte_scale);
+  const Rate base_spare = GetBaseSpare();
   const std::vector<int64_t> donations = ComputeDonations(
       notices, kWholeSharePpm * (base_spare / std::max(GetWholeLimit(link), base_spare)));
   if (donations.empty()) return;

@@ -22,8 +22,8 @@ class ShareExchange {
   void HandleMessage(NodeIndex node, const pb::NodeMessage& message);
   void RunTimers();
 
-  // The demand that the other shards have last announced for a shared link, and the peak of
-  // their reservations on that or on an origin's link.
+  // The demand that the other shards have last announced for a link, and the peak of their
+  // reservations on it.
   Rate SumOtherDemands(ResourceId link) const;
   Rate SumOtherPeakLoads(ResourceId link) const;
 
@@ -62,6 +62,7 @@ class ShareExchange {
 
   void HandleNotices(ResourceId link, std::span<const pb::ShareNotice> notices);
   void UpdateOtherShardsLoad(ResourceId link, const Exchange& exchange);
+  Rate GetBaseSpare() const;
   Rate GetWholeLimit(ResourceId link) const;  // After the operator's cap.
   // Keeps new requests off the link while admitted streams or older requests of others wait for it,
   // and tells the queue what the others may give.

@@ -47,6 +47,16 @@ Result<boost::json::value> FetchShardStatus(const LocalCluster& cluster, uint32_
   return MakeError(ErrorCode::kUnavailable, "shard {} has no leader", shard);
 }
 
+// Whether `shared_link`, as in GET /v1/resources, leads to a configured relay of `shard`.
+bool ServesShard(const ClusterConfig& config, const boost::json::value& shared_link,
+                 uint32_t shard) {
+  return std::ranges::any_of(config.relays, [&](const RelayConfig& relay) {
+    return config.GetShardOfRegion(relay.region) == shard &&
+           std::ranges::count(shared_link.at("regions").as_array(),
+                              boost::json::value(relay.region)) > 0;
+  });
+}
+
 Status CheckShardAdmits(const LocalCluster& cluster, uint32_t shard) {
   const ClusterConfig& config = cluster.config();
   std::set<std::string> unmeasured_links;
@@ -59,8 +69,12 @@ Status CheckShardAdmits(const LocalCluster& cluster, uint32_t shard) {
   WL_ASSIGN_OR_RETURN(const boost::json::value status, FetchShardStatus(cluster, shard));
   for (const boost::json::value& resource : status.at("resources").as_array()) {
     const boost::json::value* rate = resource.as_object().if_contains("measured_bps");
-    if (rate != nullptr && *rate != 0 && resource.at("availability") == "up") {
-      unmeasured_links.erase(std::string(resource.at("name").as_string()));
+    const boost::json::value* shared_link = resource.as_object().if_contains("shared_link");
+    const std::string name(resource.at("name").as_string());
+    if (shared_link != nullptr) {
+      if (*rate == 0 && ServesShard(config, *shared_link, shard)) unmeasured_links.insert(name);
+    } else if (rate != nullptr && *rate != 0 && resource.at("availability") == "up") {
+      unmeasured_links.erase(name);
     }
   }
   if (unmeasured_links.empty()) return {};

@@ -49,6 +49,38 @@ TEST_F(ProbeWaitTest, APlayThatMayWaitIsQueuedUntilALateProbeConfirmsItsCapacity
             pb::STREAM_ADMITTED);
 }
 
+TEST_F(ProbeWaitTest, TheWaitOfAPlayRestartsAfterAPauseOfTheLeader) {
+  shard_.controllers[1].core.reset();
+  StreamCall play = MakePlayCall(1);
+  play.max_wait = 30s;
+  const CallId call = shard_.StartCall(play);
+  shard_.controllers[0].is_paused = true;
+  shard_.RunFor(700ms);
+  shard_.controllers[0].is_paused = false;
+  shard_.RunFor(200ms);
+  SetMeasuredRate(1_Gbps);
+  const StreamReply reply = shard_.WaitForReply(call);
+  EXPECT_EQ(GetReason(reply), std::nullopt);
+  EXPECT_EQ(reply.state, pb::STREAM_ADMITTED);
+}
+
+TEST(SilentNodeWaitTest, APlayWaitsForItsOnlyPossibleBackupRelay) {
+  ScriptedShard shard(/*relay_count=*/2);
+  ScriptedNode& relay = shard.GetNode("relay-1");
+  relay.is_responsive = false;
+  const auto is_relay_up = [&] {
+    const ShardStatus status = shard.controllers[0].core->GetStatus(shard.now);
+    return status.nodes.back().availability == NodeAvailability::kUp;
+  };
+  while (is_relay_up()) shard.RunFor(10ms);
+  const CallId call = shard.StartCall(MakePlayCall(1));
+  shard.RunFor(200ms);
+  shard.ResumeNode(relay);
+  const StreamReply reply = shard.WaitForReply(call);
+  EXPECT_EQ(GetReason(reply), std::nullopt);
+  EXPECT_EQ(reply.state, pb::STREAM_ADMITTED);
+}
+
 TEST_F(ProbeWaitTest, TheWaitingPlaysOfABurstAreDecidedAtOnce) {
   constexpr StreamId kPlayCount = 200;
   for (StreamId id = 1; id <= kPlayCount; ++id) {

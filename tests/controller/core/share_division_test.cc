@@ -40,6 +40,10 @@ class ShareDivisionTest : public ::testing::Test {
   }
 
   void ExchangeNotices(size_t origin, const pb::NodeCommand& command, pb::NodeMessage& message) {
+    if (origin_measured_rate_) {
+      message.mutable_capacity()->mutable_egress()->set_measured_bps(
+          origin_measured_rate_->count());
+    }
     if (!command.has_share_notice()) return;
     last_commands_[origin][command.shard()] = {elapsed_time_, command};
     for (auto [shard, entry] : last_commands_[origin]) {
@@ -82,6 +86,11 @@ class ShareDivisionTest : public ::testing::Test {
 
   void SetOriginRates(Rate rate) {
     for (ScriptedShard& shard : shards_) shard.nodes[0].link_rate = shard.nodes[1].link_rate = rate;
+    RunFor(500ms);
+  }
+
+  void SetOriginMeasuredRates(Rate rate) {
+    origin_measured_rate_ = rate;
     RunFor(500ms);
   }
 
@@ -141,6 +150,7 @@ class ShareDivisionTest : public ::testing::Test {
 
   std::deque<ScriptedShard> shards_;
   std::array<std::map<uint32_t, std::pair<Duration, pb::NodeCommand>>, 2> last_commands_;
+  std::optional<Rate> origin_measured_rate_;  // Default: the limit.
   Duration elapsed_time_{};
   StreamId last_stream_id_ = 0;
   Duration title_position_ = 270s;
@@ -301,6 +311,35 @@ TEST_F(ShareDivisionTest, AShardWithoutStreamsQueuesForALinkThatAnotherHasFilled
   }
   RunFor(2s);
   EXPECT_EQ(shards_[0].controllers[0].CountChanges(pb::CAUSE_DEQUEUE), 1);
+}
+
+TEST_F(ShareDivisionTest, AnIdleShardKeepsItsShareWhileAPauseHasLoweredTheMeasuredRate) {
+  StartShards(2);
+  ASSERT_EQ(PlayStreams(0, 1), 1);
+  SetOriginMeasuredRates(100_kbps);
+  EXPECT_GT(GetOriginShare(1), 0.4 * kWholeSharePpm);
+}
+
+TEST_F(ShareDivisionTest, APlayThatMayWaitIsNotQueuedWhileAnotherShardHasTheSpare) {
+  StartShards(2);
+  SetOriginRates(100_Mbps);
+  const int stream_count = PlayStreams(1, 80);
+  SetOriginRates(95_Mbps);  // Removes the spare.
+  // Shard 0 learns of the departures below before their donation arrives.
+  for (auto& commands : last_commands_) {
+    commands.at(1).second.mutable_share_notice()->set_required_ppm(0);
+  }
+  shards_[0].RunFor(200ms);
+  StreamCall play = MakeShortPlayCall();
+  play.max_wait = 30s;
+  const CallId call = shards_[0].StartCall(play);
+  for (int id = 1; id <= stream_count; ++id) {
+    shards_[1].StartCall({.kind = StreamCallKind::kStop, .stream_id = static_cast<StreamId>(id)});
+  }
+  RunFor(1s);
+  const StreamReply reply = shards_[0].WaitForReply(call);
+  EXPECT_EQ(GetReason(reply), std::nullopt);
+  EXPECT_EQ(reply.state, pb::STREAM_ADMITTED);
 }
 
 TEST_F(ShareDivisionTest, AnIdleShardGetsHalfOfASmallSpare) {

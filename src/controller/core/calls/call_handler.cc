@@ -81,8 +81,20 @@ Problem MakeDelayedCallProblem(const StreamCall& call) {
                   ToSeconds(call.forwarding_delay)));
 }
 
-bool CanAwaitProbe(const OpenCall& play, Instant now) {
-  const Duration wait = now - play.arrival_time;
+Instant EstimateSendTime(const OpenCall& open) {
+  return open.arrival_time - open.call.forwarding_delay;
+}
+
+// A leader orders no proof and reads no acknowledgement while it lacks CPU time, so the wait of a
+// play restarts at the end of such a pause.
+Duration ComputePauseExtension(const LeaderContext& context, const OpenCall& play) {
+  const Instant send_time = EstimateSendTime(play);
+  return std::min(std::max(context.resume_time, send_time) - send_time,
+                  kStreamRetryTimeout - kMaxPlayAge);
+}
+
+bool CanAwaitProbe(const LeaderContext& context, const OpenCall& play) {
+  const Duration wait = context.now - play.arrival_time - ComputePauseExtension(context, play);
   return wait < kMaxProbeWait && wait + play.call.forwarding_delay < kMaxPlayAge;
 }
 
@@ -115,10 +127,6 @@ bool IsStopSuperseded(const StreamCall& stop, const StreamEntry& entry,
                       const EndedStreamTable& ended) {
   return stop.sequence != 0 && (stop.sequence < GetAnsweredSequence(entry) ||
                                 ended.IsPlaySuperseded(stop.stream_id, stop.sequence - 1));
-}
-
-Instant EstimateSendTime(const OpenCall& open) {
-  return open.arrival_time - open.call.forwarding_delay;
 }
 
 // Whether the client of a delayed call without a number has evidently continued without it.
@@ -314,7 +322,7 @@ void CallHandler::ExecutePlay(CallId id, const StreamCall& call) {
       call.quota_key ^ (call.viewer.empty() ? 0 : std::hash<std::string>()(call.viewer));
   if (retries_.size() >= kMinBurstSize) burst_end_time_ = context_.now + kBurstDuration;
   const bool can_await_probe =
-      context_.now >= burst_end_time_ && CanAwaitProbe(*calls_.Find(id), context_.now);
+      context_.now >= burst_end_time_ && CanAwaitProbe(context_, *calls_.Find(id));
   const std::optional<NodeIndex> asked_relay = context_.nodes.FindNode(call.asked_relay);
   const PlanOutcome outcome =
       replaced
@@ -617,7 +625,11 @@ void CallHandler::HandleOutcome(CallId id, const PlanOutcome& outcome, ChangeDet
 void CallHandler::HandleRefusal(CallId id, const Refusal& refusal) {
   const OpenCall* open = calls_.Find(id);
   if (!open) return;
-  const bool is_transient = refusal.reason == RefusalReason::kUnmeasured ||
+  const bool is_play = open->call.kind == StreamCallKind::kPlay;
+  const bool awaits_backup = is_play && refusal.reason == RefusalReason::kNoBackup &&
+                             !refusal.resource && sessions_.HasSilentNode() &&
+                             retries_.size() < kMaxRetriesWithoutRelay;
+  const bool is_transient = awaits_backup || refusal.reason == RefusalReason::kUnmeasured ||
                             refusal.reason == RefusalReason::kNodeUnavailable;
   Problem problem = ToProblem(refusal, context_.nodes);
   const StreamEntry* entry = context_.state.FindStream(open->call.stream_id);
@@ -628,7 +640,6 @@ void CallHandler::HandleRefusal(CallId id, const Refusal& refusal) {
         context_.planner.SuspendStream(entry->id, *refusal.resource, context_.ledger_time()), {},
         [this, id](bool) { ExecuteCall(id); });
   }
-  const bool is_play = open->call.kind == StreamCallKind::kPlay;
   if (entry && !is_play &&
       (entry->state == pb::STREAM_SUSPENDED || entry->state == pb::STREAM_PARKED) &&
       problem.reason >= ProblemReason::kNoCapacity) {
@@ -646,14 +657,13 @@ void CallHandler::HandleRefusal(CallId id, const Refusal& refusal) {
     return RefuseCall(id, std::move(problem));
   }
   problem.retry_after = std::max<Duration>(problem.retry_after, 1s);
-  if (is_play && refusal.reason == RefusalReason::kUnmeasured &&
-      !CanAwaitProbe(*open, context_.now)) {
+  if (is_play && refusal.reason == RefusalReason::kUnmeasured && !CanAwaitProbe(context_, *open)) {
     return RefuseCall(id, std::move(problem));
   }
   const bool is_from_unheard_relay =
       is_play && !open->call.asked_relay.empty() && LacksRelay(context_, open->call, entry);
   const Duration timeout =
-      is_play ? kMaxPlayAge - open->call.forwarding_delay -
+      is_play ? kMaxPlayAge + ComputePauseExtension(context_, *open) - open->call.forwarding_delay -
                     (is_from_unheard_relay ? kMaxRelayPathDelay : 0s)
               : kStreamRetryTimeout + GetOriginDetectionDelay(context_, entry, open->arrival_time);
   RetryOrRefuse(id, timeout, std::move(problem));

@@ -66,6 +66,8 @@ class NodeSessions {
   PathTiming GetShardTiming() const { return shard_round_trip_.timing(); }
   // False for a short time after a takeover, while connected nodes have not answered yet.
   bool IsTakeoverComplete() const;
+  // Whether a node is unreachable but not yet down, as in a pause.
+  bool HasSilentNode() const { return !silent_nodes_.empty(); }
   // The node's newest report, whose used rates the log does not follow. Empty if there is none.
   pb::NodeCapacity GetReportedCapacity(NodeIndex node) const { return sessions_[node].capacity; }
   size_t up_count() const { return up_count_; }
