@@ -207,8 +207,8 @@ void LoseLeaderAndTwoRelays(benchmark::State& state) {
   run.MeasureEvent();
 }
 
-// A site's uplink falls to 60% of its reserved load.
-void DropSiteUplink(benchmark::State& state) {
+// A site's uplink falls to `fraction` of its reserved load.
+void DropSiteUplink(benchmark::State& state, double fraction) {
   FullSizeRun run(state);
   const std::string name = "site-0/uplink";
   const auto get_load = [&] {
@@ -216,7 +216,7 @@ void DropSiteUplink(benchmark::State& state) {
     const auto get_name = [](const SharedLinkStatus& link) { return link.record.name(); };
     return Rate(std::ranges::find(status.shared_links, name, get_name)->resource.usage.reserved);
   };
-  const Rate limit = get_load() * 6 / 10;
+  const Rate limit = get_load().ScaleBy(fraction);
   run.shard.CapLink(name, limit);
   run.MeasureEvent([&] { return get_load() <= limit; });
 }
@@ -229,7 +229,8 @@ BENCHMARK(RunWithoutEvent)->Apply(ConfigureCase);
 BENCHMARK(LoseTenRelays)->Apply(ConfigureCase);
 BENCHMARK(LoseSite)->Apply(ConfigureCase);
 BENCHMARK(LoseLeaderAndTwoRelays)->Apply(ConfigureCase);
-BENCHMARK(DropSiteUplink)->Apply(ConfigureCase);
+BENCHMARK_CAPTURE(DropSiteUplink, by_40_percent, 0.6)->Apply(ConfigureCase);
+BENCHMARK_CAPTURE(DropSiteUplink, by_70_percent, 0.3)->Apply(ConfigureCase);
 
 }  // namespace
 }  // namespace wavelength

@@ -16,6 +16,13 @@ bool IsFull(LedgerResource& resource) {
 
 }  // namespace
 
+const SlotLoad& LoggedLoad::LazyLoad::GetPrimary(LoadKind kind, const Ledger& ledger) {
+  if (!std::exchange(is_computed_.at(static_cast<size_t>(kind)), true)) {
+    load_.ComputePrimary(kind, *reservation_, ledger.scale(), ledger.now());
+  }
+  return load_.GetPrimary(kind);
+}
+
 bool LoggedLoad::CheckFullResources(StreamId id, auto fits) {
   const Reservation& next = streams_.Get(id).reservation;
   const auto change = streams_.pending_changes().find(id);
@@ -23,21 +30,17 @@ bool LoggedLoad::CheckFullResources(StreamId id, auto fits) {
   const bool restarts_clock =
       is_pending && next.clock_origin != change->second.confirmed.clock_origin;
   if (restarts_clock && !FitsBurstLimits(ledger_, next)) return false;
-  const StreamLoad* next_load = nullptr;
-  ClaimList former_claims;
-  StreamLoad former_load;
+  next_load_.SetReservation(next);
+  if (is_pending) former_load_.SetReservation(change->second.confirmed);
   return std::ranges::all_of(ledger_.ListPrimaryClaims(next), [&](const Claim& claim) {
     LedgerResource& resource = *claim.resource;
     if (!IsFull(resource)) return true;
-    if (next_load == nullptr) {
-      next_load = &streams_.GetLoad(streams_.Get(id));
-      if (is_pending) former_claims = ledger_.ListClaims(change->second.confirmed);
-      if (!former_claims.empty())
-        former_load.Compute(change->second.confirmed, ledger_.scale(), ledger_.now());
-    }
-    const SlotLoad& former = *FindClaimedLoad(former_claims, &former_load, resource).primary;
+    const bool had_claim =
+        is_pending && std::ranges::count(ledger_.ListPrimaryClaims(change->second.confirmed),
+                                         &resource, &Claim::resource) > 0;
+    const SlotLoad& former = had_claim ? former_load_.GetPrimary(claim.load, ledger_) : kNoLoad;
     const bool is_shedding = is_pending && change->second.is_shedding && former.floor() > 0;
-    return fits(resource, next_load->GetPrimary(claim.load), former, is_shedding);
+    return fits(resource, next_load_.GetPrimary(claim.load, ledger_), former, is_shedding);
   });
 }
 
@@ -72,8 +75,8 @@ bool LoggedLoad::TryAddChange(StreamId id) {
     return false;
   };
   if (!CheckFullResources(id, fits)) return false;
-  AddPrimaryLoad(streams_.pending_changes().at(id).confirmed, -1, loads_);
-  AddPrimaryLoad(streams_.Get(id).reservation, 1, loads_);
+  AddPrimaryLoad(former_load_, -1, loads_);
+  AddPrimaryLoad(next_load_, 1, loads_);
   streams_.RecordLoggedChange(id);
   return true;
 }
@@ -130,22 +133,21 @@ ResourceLedger& LoggedLoad::GetLoad(LedgerResource& resource) {
 }
 
 void LoggedLoad::AddLoads(Loads loads) {
+  LazyLoad load;
   for (const auto& [id, change] : streams_.pending_changes()) {
     if (change.is_logged) continue;
-    AddPrimaryLoad(streams_.Get(id).reservation, -1, loads);
-    AddPrimaryLoad(change.confirmed, 1, loads);
+    load.SetReservation(streams_.Get(id).reservation);
+    AddPrimaryLoad(load, -1, loads);
+    load.SetReservation(change.confirmed);
+    AddPrimaryLoad(load, 1, loads);
   }
   loads_.merge(loads);
 }
 
-void LoggedLoad::AddPrimaryLoad(const Reservation& reservation, int sign, Loads& loads) {
-  bool is_computed = false;
-  for (const Claim& claim : ledger_.ListPrimaryClaims(reservation)) {
+void LoggedLoad::AddPrimaryLoad(LazyLoad& load, int sign, Loads& loads) {
+  for (const Claim& claim : ledger_.ListPrimaryClaims(load.reservation())) {
     const auto sum = loads.find(claim.resource);
-    if (sum == loads.end()) continue;
-    if (!std::exchange(is_computed, true))
-      scratch_load_.Compute(reservation, ledger_.scale(), ledger_.now());
-    sum->second.AddLoad(scratch_load_.GetPrimary(claim.load), sign);
+    if (sum != loads.end()) sum->second.AddLoad(load.GetPrimary(claim.load, ledger_), sign);
   }
 }
 

@@ -34,6 +34,22 @@ class LoggedLoad {
  private:
   using Loads = std::map<const LedgerResource*, ResourceLedger>;
 
+  // The primary loads of one reservation. Each is computed at its first use, as most have none.
+  class LazyLoad {
+   public:
+    void SetReservation(const Reservation& reservation) {
+      reservation_ = &reservation;
+      is_computed_ = {};
+    }
+    const Reservation& reservation() const { return *reservation_; }
+    const SlotLoad& GetPrimary(LoadKind kind, const Ledger& ledger);
+
+   private:
+    const Reservation* reservation_ = nullptr;
+    std::array<bool, 3> is_computed_{};  // By LoadKind.
+    StreamLoad load_;
+  };
+
   void RequestProbe(const LedgerResource& resource, const SlotLoad& load);
   bool IsOverdueFailover(StreamId id) const;
   // Such a change must share a log batch with the failover. A measured rate that only covers the
@@ -45,12 +61,14 @@ class LoggedLoad {
   ResourceLedger& GetLoad(LedgerResource& resource);
   // Moves `loads`, which are copies of the ledger's, to loads_, without the unlogged changes.
   void AddLoads(Loads loads);
-  void AddPrimaryLoad(const Reservation& reservation, int sign, Loads& loads);
+  void AddPrimaryLoad(LazyLoad& load, int sign, Loads& loads);
 
   Ledger& ledger_;
   StreamTable& streams_;
   Loads loads_;
-  StreamLoad scratch_load_;
+  // Of the stream of the last CheckFullResources.
+  LazyLoad former_load_;
+  LazyLoad next_load_;
 };
 
 }  // namespace wavelength

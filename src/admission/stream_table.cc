@@ -97,21 +97,27 @@ void StreamTable::PrefetchStreams(std::span<const StreamId> ids) const {
 void StreamTable::ReplaceReservation(const PlannedStream& stream, Reservation reservation,
                                      const StreamLoad* load) {
   StreamTableEntry& entry = GetEntry(stream.id);
-  const StreamLoad* confirmed_load = AddToLedger(stream, -1);
+  const ClaimList claims = ledger_.ListClaims(reservation);
+  // A change of the path leaves most series as they are.
+  const bool has_same_load = HaveSameLoad(stream.reservation, reservation);
+  const ClaimList former_claims =
+      has_same_load ? ledger_.ListClaims(stream.reservation) : ClaimList();
+  const StreamLoad* confirmed_load = AddToLedger(stream, -1, has_same_load ? claims : ClaimList());
+  if (has_same_load && load == nullptr) load = confirmed_load;
   reservation.planned_at = ledger_.now();
   Reservation former = ExchangeReservation(entry, std::move(reservation));
-  const ClaimList claims = ledger_.ListClaims(stream.reservation);
   if (load == nullptr && !claims.empty() && !ledger_.CanQueueUpdate(claims)) {
     next_load_.Compute(stream.reservation, ledger_.scale(), ledger_.now());
     load = &next_load_;
   }
-  ledger_.AddClaims(claims, stream, load, 1);
+  ledger_.AddClaims(claims, stream, load, 1, former_claims);
 
   PendingChange& change = pending_changes_[stream.id];
   if (std::exchange(entry.is_pending, true)) {
     // One batch has changed the stream twice. The hold is relative to what the relay executes.
     ledger_.AddHold(std::exchange(change.hold, {}), -1);
     ledger_.AddHold(std::exchange(change.backup_hold, {}), -1);
+    if (load == &load_) load = &(next_load_ = load_);
     confirmed_load = &ComputeLoad(change.confirmed);
     load_key_ = {};
   } else {
@@ -231,11 +237,12 @@ const StreamLoad& StreamTable::ComputeLoad(const Reservation& reservation) {
   return load_;
 }
 
-const StreamLoad* StreamTable::AddToLedger(const PlannedStream& stream, int sign) {
+const StreamLoad* StreamTable::AddToLedger(const PlannedStream& stream, int sign,
+                                           const ClaimList& kept_claims) {
   const ClaimList claims = ledger_.ListClaims(stream.reservation);
   if (claims.empty()) return nullptr;
   const StreamLoad* load = ledger_.CanQueueUpdate(claims) ? nullptr : &GetLoad(stream);
-  ledger_.AddClaims(claims, stream, load, sign);
+  ledger_.AddClaims(claims, stream, load, sign, kept_claims);
   return load;
 }
 
@@ -291,8 +298,9 @@ void StreamTable::AddHolds(PendingChange& change, const StreamLoad* confirmed_lo
     if (confirmed_load != nullptr && claim.is_backup()) {
       amount = confirmed_load->GetBackup(claim.load).FindPeak();
     } else if (confirmed_load != nullptr) {
-      amount = FindMaxDifference(confirmed_load->GetPrimary(claim.load),
-                                 *FindClaimedLoad(kept_claims, next_load, *claim.resource).primary);
+      const SlotLoad& former = confirmed_load->GetPrimary(claim.load);
+      const SlotLoad* kept = FindClaimedLoad(kept_claims, next_load, *claim.resource).primary;
+      amount = kept == &former ? 0 : FindMaxDifference(former, *kept);
     }
     CapacityHold& hold = claim.is_backup() ? change.backup_hold : change.hold;
     if (amount > 0) hold.amounts.emplace_back(claim.resource->id, amount);

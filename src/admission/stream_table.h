@@ -128,7 +128,8 @@ class StreamTable {
   const StreamLoad& ComputeLoad(const Reservation& reservation);
   // Adds the stream's reservation with `sign`. Returns its load, or null if the ledger's worker
   // takes the update.
-  const StreamLoad* AddToLedger(const PlannedStream& stream, int sign);
+  const StreamLoad* AddToLedger(const PlannedStream& stream, int sign,
+                                const ClaimList& kept_claims = {});
   // Adds the holds of a change. Without a load, upper bounds are held.
   void AddHolds(PendingChange& change, const StreamLoad* confirmed_load, const Reservation& next,
                 const StreamLoad* next_load);

@@ -30,6 +30,8 @@ struct HopSchedule {
   Rate ComputeMaxRate() const;
   // Every point up to and including the first one at or after `end_time`, and the whole prefix.
   Polyline ListPoints(Duration end_time = Duration::max()) const;
+
+  bool operator==(const HopSchedule&) const = default;
 };
 
 }  // namespace wavelength

@@ -16,6 +16,7 @@ enum class PathPart : uint8_t { kLastHop, kRelay, kBackupRelay, kOrigin, kBackup
 // each resource.
 struct Claim {
   bool is_backup() const { return failed_node != kNoNode; }
+  bool operator==(const Claim&) const = default;
 
   LedgerResource* resource;
   NodeIndex failed_node;  // The node whose failure causes the load, or kNoNode for a primary claim.

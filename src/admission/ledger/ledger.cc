@@ -183,13 +183,17 @@ bool Ledger::CanQueueUpdate(const ClaimList& claims) const {
 }
 
 void Ledger::AddClaims(const ClaimList& claims, const PlannedStream& stream, const StreamLoad* load,
-                       int sign) {
-  if (claims.empty()) return;
+                       int sign, const ClaimList& kept_claims) {
+  ClaimList changed_claims;
+  std::ranges::copy_if(claims, std::back_inserter(changed_claims), [&](const Claim& claim) {
+    return std::ranges::count(kept_claims, claim) == 0;
+  });
   if (load != nullptr) {
-    updater_.ApplyUpdate(claims, *load, sign);
-  } else {
-    updater_.QueueUpdate(claims, stream, sign);
+    updater_.ApplyUpdate(changed_claims, *load, sign);
+  } else if (!changed_claims.empty()) {
+    updater_.QueueUpdate(changed_claims, stream, sign);
   }
+  if (claims.empty()) return;
   const LoadUnits unreserved_floor =
       scale_.ConvertLoad(stream.GetUnreservedFloor(stream.reservation).count());
   for (const Claim& claim : claims) {

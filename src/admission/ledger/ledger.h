@@ -64,9 +64,9 @@ class Ledger {
   // True if there is a worker, and no resource of a primary claim is nearly full.
   bool CanQueueUpdate(const ClaimList& claims) const;
   // Adds `claims` of the stream's reservation, whose load at now() is `load`. If that is null, the
-  // worker adds them. `sign` is 1 or -1.
+  // worker adds them. `sign` is 1 or -1. The series of `kept_claims` stay as they are.
   void AddClaims(const ClaimList& claims, const PlannedStream& stream, const StreamLoad* load,
-                 int sign);
+                 int sign, const ClaimList& kept_claims = {});
   void AddHold(const CapacityHold& hold, int sign);
 
   // Records that `reservation` was checked without the holds, the spare, or at all.

@@ -31,6 +31,9 @@ struct StreamLoad {
   void ComputeSend(const Reservation& reservation, LoadScale scale, LedgerTime now);
   // Sets the other fields. Call it after ComputeSend.
   void ComputeFetch(const Reservation& reservation, LoadScale scale, LedgerTime now);
+  // Sets only the primary load `kind`.
+  void ComputePrimary(LoadKind kind, const Reservation& reservation, LoadScale scale,
+                      LedgerTime now);
   const SlotLoad& GetPrimary(LoadKind kind) const;
   const BlockLoad& GetBackup(LoadKind kind) const;
 
@@ -44,6 +47,9 @@ struct StreamLoad {
   // What a link carries beyond `fetch` after the relay fails: the backup relay starts empty.
   BlockLoad refetch;
 };
+
+// True if the two have the same StreamLoad, on whichever paths.
+bool HaveSameLoad(const Reservation& left, const Reservation& right);
 
 // An upper bound of the peak of each of a reservation's loads. It reads no stored schedule.
 class PeakBounds {

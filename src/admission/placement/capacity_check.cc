@@ -55,6 +55,9 @@ void CapacityCheck::UpdateFetch() {
 }
 
 const StreamLoad& CapacityCheck::GetLoad(LoadKind kind) {
+  if (rules_.fetch_choice == FetchChoice::kUnchanged && HaveSameLoad(draft_, stream_.reservation)) {
+    return streams_.GetLoad(stream_);
+  }
   if (!std::exchange(has_send_load_, true))
     load_.ComputeSend(draft_, ledger_.scale(), ledger_.now());
   if (kind != LoadKind::kSend && !std::exchange(has_fetch_load_, true)) {

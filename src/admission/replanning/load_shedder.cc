@@ -32,6 +32,8 @@ constexpr size_t kScoredPeakCount = 16;
 constexpr size_t kMaxScoredStreamCount = 4096;
 // An option is abandoned once its failures exceed its successes by this many.
 constexpr int kMaxExcessFailureCount = 64;
+// A downgrade that cannot be undone costs as much as two changes.
+constexpr int kMaxFailedUndoCount = 16;
 
 // The rate that a playing stream reserves on `link` at `time`.
 Rate ComputeReservedRate(const Reservation& reservation, ResourceId link, LedgerTime time) {
@@ -317,8 +319,10 @@ class LoadShedder {
                                                              removed_rates_.end());
     std::ranges::stable_sort(downgrades, std::greater(),
                              [](const auto& entry) { return entry.second; });
+    int failure_count = 0;
     for (const auto& [reported, removed_rate] : downgrades) {
       if (removed_rate == Rate() || removed_video_rate_ <= video_share_) return;
+      if (failure_count == kMaxFailedUndoCount) return;
       const PlannedStream& stream = *reported->stream;
       Reservation downgraded = stream.reservation;
       streams_.AbortChange(stream.id);
@@ -327,6 +331,7 @@ class LoadShedder {
         reported->change.reset();
         removed_video_rate_ -= removed_rate;
       } else {
+        ++failure_count;
         streams_.ReplaceReservation(stream, std::move(downgraded));
         target_.Update();
       }
