@@ -22,6 +22,7 @@ LinkChecker::LinkChecker(std::string name, Rate wire_rate, const History& histor
       initial_wire_rate_(wire_rate),
       history_(history),
       report_(report),
+      share_checker_(name_, history, report),
       state_{.shaper = ToGoodput(wire_rate)} {}
 
 void LinkChecker::ChangeShaper(const ShaperChange& change) {
@@ -34,6 +35,7 @@ void LinkChecker::ChangeShaper(const ShaperChange& change) {
 void LinkChecker::UpdateShard(const SampledLedger& ledger, const SampledLedger::Resource& resource,
                               const SampledLedger::ResourceChange& change, Duration time) {
   shard_resources_[&ledger] = &resource;
+  share_checker_.SetShare(&ledger, resource.share_ppm, time);
   if (change.detects_excess && overcommit_start_ && !detection_time_) detection_time_ = time;
   const int64_t former_peak = interval_peak_;
   SumShards(time);
@@ -43,6 +45,7 @@ void LinkChecker::UpdateShard(const SampledLedger& ledger, const SampledLedger::
 }
 
 void LinkChecker::Finish(Duration time) {
+  share_checker_.Finish();
   TimeMeasuredExcess(time);
   EndOvercommitment(time);
 }
@@ -87,7 +90,6 @@ Rate LinkChecker::FindRecentMaxGoodput(Duration time) const {
 
 void LinkChecker::SumShards(Duration time) {
   state_ = {.time = time, .shaper = state_.shaper};
-  int64_t share_ppm = 0;
   measured_ = Rate();
   interval_peak_ = 0;
   for (const auto& [ledger, resource] : shard_resources_) {
@@ -95,11 +97,7 @@ void LinkChecker::SumShards(Duration time) {
     interval_peak_ += ledger->ComputeIntervalPeak(*resource);
     state_.reported_limit = std::max(state_.reported_limit, Rate(resource->limit));
     if (resource->has_logged_capacity) measured_ = std::max(measured_, Rate(resource->measured));
-    share_ppm += resource->share_ppm;
   }
-  if (share_ppm <= 1'000'000) return;
-  report_.violations.Add(ViolationKind::kOverbooking, time, "the shards hold {} millionths of {}",
-                         share_ppm, name_);
 }
 
 void LinkChecker::CheckIncrease(const SampledLedger::Resource& resource, pb::ChangeCause cause,

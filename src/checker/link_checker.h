@@ -1,6 +1,7 @@
 #pragma once
 
 #include "checker/sampled_ledger.h"
+#include "checker/share_checker.h"
 
 namespace wavelength {
 
@@ -31,6 +32,7 @@ class LinkChecker {
   Rate initial_wire_rate_;
   const History& history_;
   HistoryReport& report_;
+  ShareChecker share_checker_;
   std::map<const SampledLedger*, const SampledLedger::Resource*> shard_resources_;
   LinkRateSample state_;
   int64_t interval_peak_ = 0;  // Summed over the shards.

@@ -163,6 +163,33 @@ TEST_F(CapacityCheckerTest, CatchesSharesThatExceedTheLink) {
   EXPECT_THAT(CountViolations(), IsOnly("overbooking"));
 }
 
+class ShareTransferTest : public CapacityCheckerTest {
+ protected:
+  // Shard 1 logs the credit of a transfer `lead` before shard 0 logs its debit.
+  void LogEarlyCredit(Duration lead) {
+    LogCapacity(5s, kOrigin1, 9_Mbps).set_share_ppm(980'000);
+    history.shard_logs.emplace_back();
+    LogCapacity(5s - lead, kOrigin1, 9_Mbps).set_share_ppm(20'000);
+  }
+};
+
+TEST_F(ShareTransferTest, CatchesAnyEarlyCreditOnOneMachine) {
+  LogEarlyCredit(1us);
+  EXPECT_THAT(CountViolations(), IsOnly("overbooking"));
+}
+
+TEST_F(ShareTransferTest, AcceptsACreditThatTheStatedClockOffsetExplains) {
+  history.clock_tolerance += 20ms;
+  LogEarlyCredit(19ms);
+  EXPECT_THAT(CountViolations(), IsEmpty());
+}
+
+TEST_F(ShareTransferTest, CatchesACreditThatIsEarlierThanTheStatedClockOffset) {
+  history.clock_tolerance += 20ms;
+  LogEarlyCredit(21ms);
+  EXPECT_THAT(DescribeViolations(), ElementsAre(HasSubstr("until 21.0 ms later")));
+}
+
 TEST_F(CapacityCheckerTest, TimesAnOvercommitmentFromTheShapersChange) {
   DropCapacity(20600ms, 20900ms);
   EXPECT_THAT(CountViolations(), IsEmpty());
