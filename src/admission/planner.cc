@@ -39,6 +39,7 @@ PlannedStream MakeStream(Ledger& ledger, StreamId id, std::shared_ptr<const Plac
           .cannot_reconnect = request.cannot_reconnect(),
           .awaits_burst = request.awaits_burst(),
           .guard_margin = Duration(request.guard_margin_us()),
+          .is_dash = request.is_dash(),
           .segment_window = Duration(request.segment_window_us()),
           .segment_lead = request.segment_window_us() > 0 ? ComputeSegmentLead(ladder) : 0us};
 }
@@ -566,6 +567,7 @@ StreamSummary Planner::SummarizeStream(StreamId id) const {
       .is_stock_player = stream.is_stock_player,
       .cannot_reconnect = stream.cannot_reconnect,
       .is_segmented = stream.segment_window > 0s,
+      .is_dash = stream.is_dash,
       .startup_delay = reservation.startup_delay,
       .guard_margin = stream.guard_margin,
       .first_frame_index = stream.first_keyframe.frame_index,

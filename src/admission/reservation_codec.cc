@@ -55,6 +55,7 @@ void EncodeRequest(const PlannedStream& stream, pb::StreamRequest& request) {
   request.set_can_reconnect(stream.is_stock_player && !stream.cannot_reconnect);
   request.set_awaits_burst(stream.awaits_burst);
   request.set_guard_margin_us(stream.guard_margin.count());
+  request.set_is_dash(stream.is_dash);
   request.set_segment_window_us(stream.segment_window.count());
 }
 

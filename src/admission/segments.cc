@@ -102,14 +102,20 @@ std::optional<Bytes> FindSegmentOffset(RenditionLadder ladder,
 void EncodeSegments(const PlannedStream& stream, pb::StreamPlan& plan) {
   const std::vector<StreamSplice>& splices = stream.reservation.splices;
   plan.set_first_segment_index(splices.front().keyframe_index);
+  Duration previous_duration{};
   for (auto splice = splices.begin(); splice != splices.end(); ++splice) {
     const KeyframeTable& keyframes = stream.ladder[splice->rendition].keyframes();
     const size_t end_index =
         splice + 1 == splices.end() ? keyframes.size() : splice[1].keyframe_index;
-    Bytes start_offset = keyframes[splice->keyframe_index].offset;
+    Keyframe start = keyframes[splice->keyframe_index];
+    if (splice == splices.begin()) plan.set_first_segment_time_us(start.time.count());
     for (size_t index = splice->keyframe_index; index < end_index; ++index) {
-      const Bytes end_offset = keyframes[index + 1].offset;
-      plan.add_segment_sizes((end_offset - std::exchange(start_offset, end_offset)).count());
+      const Keyframe end = keyframes[index + 1];
+      const Duration duration = end.time - start.time;
+      plan.add_segment_sizes((end.offset - start.offset).count());
+      plan.add_segment_duration_deltas_us(
+          static_cast<int32_t>((duration - std::exchange(previous_duration, duration)).count()));
+      start = end;
     }
   }
 }

@@ -121,6 +121,7 @@ struct PlannedStream {
   bool cannot_reconnect = false;  // As in pb::StreamRequest.
   bool awaits_burst = false;      // Likewise.
   Duration guard_margin{};        // See protocol/guard_margin.h.
+  bool is_dash = false;           // As in pb::StreamRequest.
   Duration segment_window{};      // As in pb::StreamRequest.
   Duration segment_lead{};        // See admission/segments.h; 0 without a segment_window.
   RenditionRange renditions;

@@ -1,6 +1,7 @@
 #include "media/hls_playlists.h"
 
 #include <fmt/format.h>
+#include <fmt/ranges.h>
 
 #include <algorithm>
 
@@ -11,16 +12,81 @@ namespace {
 // take up to this long.
 constexpr std::chrono::seconds kMinTargetDuration = 6s;
 
-Rate FindPeakSegmentRate(const Rendition& rendition) {
-  const KeyframeTable& keyframes = rendition.keyframes();
-  Rate rate = rendition.mean_rate();
-  // The last segment can be a single frame, whose rate means nothing.
-  for (size_t index = 1; index < keyframes.size(); ++index) {
-    const Keyframe start = keyframes[index - 1];
-    const Keyframe end = keyframes[index];
-    rate = std::max(rate, (end.offset - start.offset) / (end.time - start.time));
+std::string FormatPlaylistHeader(int version, std::chrono::seconds target_duration) {
+  return fmt::format(
+      "#EXTM3U\n#EXT-X-VERSION:{}\n#EXT-X-PLAYLIST-TYPE:VOD\n#EXT-X-TARGETDURATION:{}\n", version,
+      target_duration.count());
+}
+
+// `map_tag` is empty for MPEG-TS.
+std::string FormatSegmentList(RenditionLadder ladder, Duration start_time, std::string_view map_tag,
+                              std::string_view url_prefix, std::string_view url_suffix) {
+  const KeyframeTable& keyframes = ladder[0].keyframes();
+  std::string segments;
+  std::chrono::seconds target_duration = kMinTargetDuration;
+  for (size_t index = 0; index < keyframes.size(); ++index) {
+    const Duration duration = keyframes[index + 1].time - keyframes[index].time;
+    target_duration = std::max(target_duration, std::chrono::ceil<std::chrono::seconds>(duration));
+    fmt::format_to(std::back_inserter(segments), "#EXTINF:{:.6f},\n{}{}{}\n", ToSeconds(duration),
+                   url_prefix, index, url_suffix);
   }
-  return rate;
+  std::string text = FormatPlaylistHeader(map_tag.empty() ? 3 : 6, target_duration);
+  if (start_time > 0s) {
+    text += fmt::format("#EXT-X-START:TIME-OFFSET={:.6f}\n", ToSeconds(start_time));
+  }
+  return text.append(map_tag) + segments + "#EXT-X-ENDLIST\n";
+}
+
+// A quoted string has no escape sequences.
+std::string QuoteAttribute(std::string text) {
+  std::ranges::replace_if(
+      text, [](uint8_t character) { return character == '"' || character < ' '; }, ' ');
+  return '"' + text + '"';
+}
+
+std::string FormatTrackUrl(const CmafVariantCopy& copy, CmafTrackName track) {
+  return fmt::format("{}{}{}{}", copy.directory_url, track.Format(), kPlaylistExtension,
+                     copy.query);
+}
+
+std::string FormatAudioAttributes(const CmafPresentation& presentation, uint32_t index) {
+  const std::string_view role = presentation.audio_labels[index].role.name;
+  std::string text =
+      fmt::format("DEFAULT={},AUTOSELECT={},CHANNELS=\"{}\"", index == 0 ? "YES" : "NO",
+                  index > 0 && role == kCommentaryAudio.name ? "NO" : "YES",
+                  presentation.tracks.audio[index].format.GetChannelCount());
+  if (role == kAudioDescription.name) {
+    text += ",CHARACTERISTICS=\"public.accessibility.describes-video\"";
+  } else if (role == kHearingImpairedAudio.name) {
+    text += ",CHARACTERISTICS=\"public.accessibility.enhances-speech-intelligibility\"";
+  }
+  return text;
+}
+
+// Appends the EXT-X-MEDIA tags of one kind of track. Returns the variant's attribute for them.
+std::string AppendGroup(const CmafPresentation& presentation, TrackKind kind,
+                        const CmafVariantCopy& copy, size_t copy_index, std::string& text) {
+  const bool is_audio = kind == TrackKind::kAudio;
+  const auto& labels = is_audio ? presentation.audio_labels : presentation.subtitle_labels;
+  const std::string_view type = is_audio ? "AUDIO" : "SUBTITLES";
+  const std::string group = fmt::format("\"{}-{}\"", is_audio ? "audio" : "text", copy_index);
+  for (uint32_t index = 0; index < labels.size(); ++index) {
+    text += fmt::format(
+        "#EXT-X-MEDIA:TYPE={},GROUP-ID={},NAME={},LANGUAGE={},{},URI={}\n", type, group,
+        QuoteAttribute(labels[index].name), QuoteAttribute(labels[index].language),
+        is_audio ? FormatAudioAttributes(presentation, index) : "DEFAULT=NO,AUTOSELECT=YES",
+        QuoteAttribute(FormatTrackUrl(copy, {kind, index})));
+  }
+  return labels.empty() ? "" : fmt::format(",{}={}", type, group);
+}
+
+std::string FormatCodecs(const CmafTracks& tracks) {
+  std::vector<std::string> codecs{tracks.FormatVideoCodec()};
+  for (size_t index = 0; index < tracks.audio.size(); ++index) {
+    std::string codec = tracks.FormatAudioCodec(index);
+    if (std::ranges::count(codecs, codec) == 0) codecs.push_back(std::move(codec));
+  }
+  return fmt::to_string(fmt::join(codecs, ","));
 }
 
 }  // namespace
@@ -40,22 +106,47 @@ std::string FormatMasterPlaylist(RenditionLadder ladder,
 
 std::string FormatMediaPlaylist(RenditionLadder ladder, Duration start_time,
                                 std::string_view url_prefix, std::string_view url_suffix) {
-  const KeyframeTable& keyframes = ladder[0].keyframes();
-  std::string segments;
-  std::chrono::seconds target_duration = kMinTargetDuration;
-  for (size_t index = 0; index < keyframes.size(); ++index) {
-    const Duration duration = keyframes[index + 1].time - keyframes[index].time;
-    target_duration = std::max(target_duration, std::chrono::ceil<std::chrono::seconds>(duration));
-    fmt::format_to(std::back_inserter(segments), "#EXTINF:{:.6f},\n{}{}{}\n", ToSeconds(duration),
-                   url_prefix, index, url_suffix);
+  return FormatSegmentList(ladder, start_time, "", url_prefix, url_suffix);
+}
+
+std::string FormatCmafMasterPlaylist(const CmafPresentation& presentation,
+                                     std::span<const CmafVariantCopy> copies) {
+  const Rendition& top = presentation.ladder[0];
+  const PictureFormat& picture = presentation.tracks.picture;
+  const std::string attributes = fmt::format(
+      "BANDWIDTH={},AVERAGE-BANDWIDTH={},CODECS=\"{}\",RESOLUTION={}x{},FRAME-RATE={:.3f},"
+      "CLOSED-CAPTIONS=NONE",
+      FindPeakSegmentRate(top).count(), top.mean_rate().count(), FormatCodecs(presentation.tracks),
+      picture.width, picture.height, ComputeFrameRate(top));
+  std::string text = "#EXTM3U\n#EXT-X-INDEPENDENT-SEGMENTS\n";
+  for (size_t index = 0; index < copies.size(); ++index) {
+    std::string groups = AppendGroup(presentation, TrackKind::kAudio, copies[index], index, text);
+    groups += AppendGroup(presentation, TrackKind::kText, copies[index], index, text);
+    text += fmt::format("#EXT-X-STREAM-INF:{}{}\n{}\n", attributes, groups,
+                        FormatTrackUrl(copies[index], {}));
   }
-  std::string text =
-      fmt::format("#EXTM3U\n#EXT-X-VERSION:3\n#EXT-X-PLAYLIST-TYPE:VOD\n#EXT-X-TARGETDURATION:{}\n",
-                  target_duration.count());
-  if (start_time > 0s) {
-    text += fmt::format("#EXT-X-START:TIME-OFFSET={:.6f}\n", ToSeconds(start_time));
+  return text;
+}
+
+std::string FormatCmafMediaPlaylist(const CmafPresentation& presentation, CmafTrackName track,
+                                    Duration start_time, std::string_view url_prefix) {
+  const std::string stem = fmt::format("{}{}", url_prefix, track.Format());
+  if (track.kind == TrackKind::kText) {
+    const Duration duration = presentation.ladder[0].duration();
+    return FormatPlaylistHeader(3, std::chrono::ceil<std::chrono::seconds>(duration)) +
+           fmt::format("#EXTINF:{:.6f},\n{}{}\n#EXT-X-ENDLIST\n", ToSeconds(duration), stem,
+                       kSubtitleSegmentExtension);
   }
-  return text + segments + "#EXT-X-ENDLIST\n";
+  return FormatSegmentList(presentation.ladder, start_time,
+                           fmt::format("#EXT-X-MAP:URI=\"{}{}\"\n", stem, kInitSegmentExtension),
+                           fmt::format("{}{}", url_prefix, presentation.FormatSegmentPrefix(track)),
+                           kCmafSegmentExtension);
+}
+
+void AddTimestampMap(TsTicks media_time, std::string& subtitles) {
+  subtitles.insert(
+      std::min(subtitles.find('\n'), subtitles.size()),
+      fmt::format("\nX-TIMESTAMP-MAP=MPEGTS:{},LOCAL:00:00:00.000", media_time.count()));
 }
 
 }  // namespace wavelength

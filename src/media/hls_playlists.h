@@ -4,9 +4,9 @@
 #include <string>
 #include <string_view>
 
-#include "smoothing/rendition.h"
+#include "media/cmaf/presentation.h"
 
-// The HLS playlists (RFC 8216) of one stream. They contain no text of a title or of a viewer.
+// The HLS playlists (RFC 8216) of one stream. Their only text of a title is its tracks' labels.
 namespace wavelength {
 
 inline constexpr const char* kHlsContentType = "application/vnd.apple.mpegurl";
@@ -20,5 +20,22 @@ std::string FormatMasterPlaylist(RenditionLadder ladder,
 // `url_suffix`. A player starts at `start_time`.
 std::string FormatMediaPlaylist(RenditionLadder ladder, Duration start_time,
                                 std::string_view url_prefix, std::string_view url_suffix);
+
+// A copy of the variant: the URL of its stream's CMAF directory, and the query of its playlists.
+struct CmafVariantCopy {
+  std::string directory_url;
+  std::string query;
+};
+
+// The same variant in CMAF. Each copy has its own groups of audio and subtitle tracks.
+std::string FormatCmafMasterPlaylist(const CmafPresentation& presentation,
+                                     std::span<const CmafVariantCopy> copies);
+
+// It does not read the labels of `presentation`. A subtitle track has one segment.
+std::string FormatCmafMediaPlaylist(const CmafPresentation& presentation, CmafTrackName track,
+                                    Duration start_time, std::string_view url_prefix);
+
+// States in a WebVTT file that its time 0 is `media_time`.
+void AddTimestampMap(TsTicks media_time, std::string& subtitles);
 
 }  // namespace wavelength

@@ -14,4 +14,5 @@ add_library(wavelength_messages STATIC ${generated_files})
 target_include_directories(wavelength_messages SYSTEM PUBLIC ${generated_root})
 target_link_libraries(wavelength_messages PUBLIC protobuf::libprotobuf)
 
-wavelength_add_module(protocol MODULES base smoothing LIBRARIES wavelength_messages Boost::url OpenSSL::Crypto)
+wavelength_add_module(protocol MODULES base media smoothing
+  LIBRARIES wavelength_messages Boost::url OpenSSL::Crypto)

@@ -25,7 +25,7 @@ boost::json::object EncodePlayBody(const StreamCall& call) {
   if (!call.viewer.empty()) body["viewer"] = call.viewer;
   if (call.is_stock_player) body["stock_player"] = true;
   if (call.segment_window > 0s) {
-    body["format"] = "hls";
+    body["format"] = call.is_dash ? "dash" : "hls";
     body["window_s"] = ToSeconds(call.segment_window);
   }
   if (!call.replaces_stream.empty()) body["replaces_stream"] = call.replaces_stream;
@@ -97,11 +97,13 @@ Result<std::optional<Duration>> FindSecondsParameter(std::string_view target,
 Status DecodeFormat(JsonReader& body, StreamCall& call) {
   const std::string format = body.GetString("format").value_or("ts");
   const std::optional<Duration> window = body.GetDuration("window_s");
-  if (format != "ts" && format != "hls") {
-    return MakeInvalidArgument("format must be ts or hls, not {}", QuoteText(format));
+  if (format != "ts" && format != "hls" && format != "dash") {
+    return MakeInvalidArgument("format must be ts, hls or dash, not {}", QuoteText(format));
   }
-  if (format == "ts") return window ? MakeInvalidArgument("window_s needs format hls") : Status();
+  if (format == "ts")
+    return window ? MakeInvalidArgument("window_s needs format hls or dash") : Status();
   call.is_stock_player = true;
+  call.is_dash = format == "dash";
   call.segment_window = window.value_or(kDefaultSegmentWindow);
   if (call.segment_window >= kMinSegmentWindow) return {};
   return MakeInvalidArgument("window_s must be at least {}, not {}", ToSeconds(kMinSegmentWindow),

@@ -73,6 +73,7 @@ struct StreamCall {
   bool cannot_reconnect = false;  // As in pb::StreamRequest.
   bool awaits_burst = false;      // Likewise.
   Duration segment_window{};      // Likewise.
+  bool is_dash = false;           // Likewise.
   // The IDs that an attempt of this play gets under the other secrets of a rotation.
   std::vector<StreamId> alternate_stream_ids;
   std::string replaces_stream;      // The public ID of the stream that ends if this is admitted.
@@ -160,6 +161,7 @@ struct StreamReply {
   // kPlay, kGet and kSeek: the client can request offset 0 from the relay without a kLocate.
   bool is_located = false;
   bool is_segmented = false;  // Its player requests segments.
+  bool is_dash = false;       // As in pb::StreamRequest.
 
   // The keyframe at stream offset 0.
   uint32_t first_frame_index = 0;

@@ -1,5 +1,7 @@
 #include "replication/controller_titles.h"
 
+#include <spdlog/spdlog.h>
+
 #include "base/periodic_thread.h"
 #include "replication/catalog_server.h"
 #include "replication/publication_server.h"
@@ -28,6 +30,20 @@ class ReplicatedControllerTitles final : public ControllerTitles {
     if (Result<std::string> contents = ReadCachedFile(version, name)) return contents;
     updater_.RunStep();
     return ReadCachedFile(version, name);
+  }
+
+  Task<Result<std::string>> FetchExcerpt(const MediaExcerptQuery& query,
+                                         std::span<const std::string> origins) override {
+    const OriginRoster roster = updater_.GetRoster().WithConfiguredOrigins(context_->config);
+    for (const std::string& name : origins) {
+      const auto address = roster.addresses.find(name);
+      if (address == roster.addresses.end()) continue;
+      Result<std::string> excerpt = co_await context_->client.FetchExcerpt(query, address->second);
+      if (excerpt) co_return excerpt;
+      spdlog::debug("cannot read {} from {}: {}", query.FormatTarget(), name,
+                    excerpt.error().message);
+    }
+    co_return MakeError(ErrorCode::kUnavailable, "no origin supplies the title's media");
   }
 
   void RefreshRegistry() override { updater_.RunStep(); }

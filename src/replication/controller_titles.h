@@ -7,6 +7,7 @@
 #include "net/http_router.h"
 #include "replication/catalog_health.h"
 #include "replication/controller_hooks.h"
+#include "replication/media_excerpt.h"
 
 namespace wavelength {
 
@@ -25,6 +26,10 @@ class ControllerTitles {
   // The verified contents of a published version's file other than its media, such as subtitles. A
   // damaged copy is fetched again first. Blocks.
   virtual Result<std::string> ReadTitleFile(uint64_t version, std::string_view name) = 0;
+
+  // From the first of the named origins that supplies it; otherwise kUnavailable.
+  virtual Task<Result<std::string>> FetchExcerpt(const MediaExcerptQuery& query,
+                                                 std::span<const std::string> origins) = 0;
 
   // Applies the newest title records to the registry. Blocks.
   virtual void RefreshRegistry() = 0;

@@ -141,6 +141,19 @@ Result<pb::OriginInventory> ReplicaClient::FetchInventory(const pb::OriginAddres
   return ParseMessageBody<pb::OriginInventory>(response.body);
 }
 
+Task<Result<std::string>> ReplicaClient::FetchExcerpt(const MediaExcerptQuery& query,
+                                                      const pb::OriginAddress& origin) {
+  HttpRequest request{.target = query.FormatTarget()};
+  request.headers.Add(kReadTokenHeader, get_read_token_(origin));
+  AddBearerToken(request, tokens_.GetCurrentToken());
+  // A player waits for the reply, and another origin may be faster.
+  const HttpCallOptions options{.timeout = 2s + query.size / kMinDiskRate, .connect_timeout = 1s};
+  WL_CO_ASSIGN_OR_RETURN(HttpResponse response,
+                         co_await http_.Send(origin.internal_url(), request, options));
+  WL_CO_RETURN_IF_ERROR(CheckHttpStatus(response));
+  co_return std::move(response.body);
+}
+
 Result<HttpResponse> ReplicaClient::SendRequest(const std::string& url, HttpRequest request,
                                                 const HttpCallOptions& options) {
   if (GetBearerToken(request).empty()) AddBearerToken(request, tokens_.GetCurrentToken());

@@ -4,12 +4,14 @@
 
 #include "net/bearer_tokens.h"
 #include "net/http_client.h"
+#include "replication/media_excerpt.h"
 #include "replication/origin_roster.h"
 #include "replication/replica_directory.h"
 
 namespace wavelength {
 
-// Requests to the /v1/replicas routes of origins. Every method blocks. Thread-safe.
+// Requests to the /v1/replicas routes of origins. Every method but FetchExcerpt
+// blocks. Thread-safe.
 class ReplicaClient {
  public:
   // Returns this node's token for reading from an origin.
@@ -37,6 +39,9 @@ class ReplicaClient {
   // The contents of `file`, which the caller must verify.
   Result<std::string> FetchFile(uint64_t version, const pb::TitleFile& file,
                                 const pb::OriginAddress& origin);
+
+  Task<Result<std::string>> FetchExcerpt(const MediaExcerptQuery& query,
+                                         const pb::OriginAddress& origin);
 
   // Whether the origin knows of no damage in its replica.
   bool HasReplica(const pb::OriginAddress& origin, const pb::TitleManifest& manifest);

@@ -3,6 +3,7 @@
 #include <thread>
 
 #include "base/number_text.h"
+#include "replication/media_excerpt.h"
 #include "replication/message_body.h"
 #include "replication/title_manifest.h"
 
@@ -45,6 +46,7 @@ void ReplicaServer::AddRoutes(HttpRouter& router, RevocationCheck is_revoked) {
   };
   add_route("PUT", "/v1/replicas/{version}", &ReplicaServer::InstallReplica);
   add_route("GET", "/v1/replicas/{version}/{file}", &ReplicaServer::SendBlock);
+  add_route("GET", kMediaExcerptRoute, &ReplicaServer::SendExcerpt);
   add_route("GET", "/v1/inventory", &ReplicaServer::GetInventory);
   add_route("POST", "/v1/inventory", &ReplicaServer::LogRecord);
   add_route("GET", kRevocationsPath, &ReplicaServer::GetRevocations);
@@ -116,20 +118,31 @@ Task<Result<HttpResponse>> ReplicaServer::ReceiveFile(ServerRequest& request) {
   co_return MakeEmptyResponse();
 }
 
-Result<HttpResponse> ReplicaServer::SendBlock(const ServerRequest& request) {
+Result<VerifyingReader> ReplicaServer::OpenRequestedFile(const ServerRequest& request) {
   WL_RETURN_IF_ERROR(AuthorizeRead(request));
   WL_ASSIGN_OR_RETURN(const uint64_t version, ParseFilePath(request));
-  WL_ASSIGN_OR_RETURN(const auto requested_offset, FindIntegerParameter(request.target, "offset"));
   const std::string& name = request.path_parameters[1];
   const auto file = directory_.FindFile(version, name);
   if (!file) {
     return MakeError(ErrorCode::kNotFound, "no file {} of version {}", name,
                      FormatHexWord(version));
   }
-  WL_ASSIGN_OR_RETURN(const VerifyingReader reader, file->Open());
+  return file->Open();
+}
+
+Result<HttpResponse> ReplicaServer::SendExcerpt(const ServerRequest& request) {
+  WL_ASSIGN_OR_RETURN(const VerifyingReader reader, OpenRequestedFile(request));
+  WL_ASSIGN_OR_RETURN(const auto query, MediaExcerptQuery::ParseTarget(request.target));
+  WL_ASSIGN_OR_RETURN(std::string excerpt, query.ReadExcerpt(reader));
+  return MakeTextResponse(kBinaryContentType, std::move(excerpt));
+}
+
+Result<HttpResponse> ReplicaServer::SendBlock(const ServerRequest& request) {
+  WL_ASSIGN_OR_RETURN(const VerifyingReader reader, OpenRequestedFile(request));
+  WL_ASSIGN_OR_RETURN(const auto requested_offset, FindIntegerParameter(request.target, "offset"));
   const Bytes offset = std::min(Bytes(requested_offset.value_or(0)), reader.size());
   Bytes size = std::min(reader.size() - offset, kMaxBlockSize);
-  if (IsMediaFileName(name)) size = PaceBlock(size);
+  if (IsMediaFileName(request.path_parameters[1])) size = PaceBlock(size);
   const VerifiedRange range = reader.ReadIntactPrefix(offset, size);
   if (size > 0_B && range.bytes.empty())
     return MakeError(ErrorCode::kDataLoss, "the block is damaged");

@@ -27,6 +27,9 @@ class ReplicaServer {
   Result<HttpResponse> InstallReplica(const ServerRequest& request);
   Task<Result<HttpResponse>> ReceiveFile(ServerRequest& request);
   Result<HttpResponse> SendBlock(const ServerRequest& request);
+  Result<HttpResponse> SendExcerpt(const ServerRequest& request);
+  // The file that the path names.
+  Result<VerifyingReader> OpenRequestedFile(const ServerRequest& request);
   Result<HttpResponse> GetInventory(const ServerRequest& request);
   Result<HttpResponse> LogRecord(const ServerRequest& request);
   Result<HttpResponse> GetRevocations(const ServerRequest& request);

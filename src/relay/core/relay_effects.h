@@ -6,6 +6,7 @@
 #include <string_view>
 
 #include "base/units.h"
+#include "media/cmaf/fragments.h"
 #include "node/core/range_read.h"
 #include "protocol/api_codec.h"
 #include "protocol/node.pb.h"
@@ -50,6 +51,7 @@ struct MediaResponse {
   // The request's, or the stream's size if that is greater. It replaces max_end_offset as the
   // total.
   std::optional<Bytes> stated_length;
+  SegmentInterval segment;  // For a request with a segment_index.
 };
 
 enum class MediaRefusalReason {

@@ -2,8 +2,13 @@
 
 #include <algorithm>
 
+#include "protocol/segments.h"
+
 namespace wavelength {
 namespace {
+
+// Keeps conversions to ticks and samples far from overflow.
+constexpr Duration kMaxSegmentTime = 1000h;
 
 // An unknown guard time is treated like that of a stream that starts.
 InitialGuard GetInitialGuard(const pb::StreamPlan& plan) {
@@ -34,6 +39,19 @@ std::optional<std::vector<Bytes>> ParseSegmentOffsets(const pb::StreamPlan& plan
   }
   if (offsets.back() != Bytes(plan.end_offset())) return std::nullopt;
   return offsets;
+}
+
+std::vector<Duration> ParseSegmentTimes(const pb::StreamPlan& plan) {
+  std::vector<Duration> times;
+  if (plan.segment_duration_deltas_us().empty()) return times;
+  times.reserve(plan.segment_duration_deltas_us_size() + 1);
+  times.emplace_back(std::clamp<int64_t>(plan.first_segment_time_us(), 0, kMaxSegmentTime.count()));
+  Duration duration{};
+  for (const int32_t delta_us : plan.segment_duration_deltas_us()) {
+    duration = std::clamp<Duration>(duration + Duration(delta_us), 0us, kMaxSegmentDuration);
+    times.push_back(times.back() + duration);
+  }
+  return times;
 }
 
 }  // namespace
@@ -86,6 +104,7 @@ std::optional<RelayPlan> RelayPlan::Parse(const pb::StreamPlan& plan, Instant ar
       .monitors_access_link = plan.monitors_access_link(),
       .segment_offsets = std::move(*segment_offsets),
       .first_segment_index = plan.first_segment_index(),
+      .segment_times = ParseSegmentTimes(plan),
   };
 }
 

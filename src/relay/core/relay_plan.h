@@ -56,6 +56,7 @@ struct RelayPlan {
   // requests segments.
   std::vector<Bytes> segment_offsets;
   uint32_t first_segment_index = 0;
+  std::vector<Duration> segment_times;  // Likewise, the decode times.
   // The plan serves a few bytes of another stream to a player that probes it. It exists only in
   // the relay, and ends with its request.
   bool is_range_probe = false;

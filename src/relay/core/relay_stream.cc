@@ -270,6 +270,12 @@ MediaResponse RelayStream::MakeResponse(const MediaRequest& request) const {
                          plan_.max_end_offset,
                          clock_.Read(request.arrival_time),
                          plan_.burst_end_offset};
+  const std::vector<Duration>& times = plan_.segment_times;
+  if (const size_t index = request.segment_index.value_or(0) - plan_.first_segment_index;
+      request.segment_index && index + 1 < times.size()) {
+    response.segment = {*request.segment_index, times[index], times[index + 1],
+                        index + 2 == times.size()};
+  }
   if (request.stated_length) {
     response.stated_length = std::max(*request.stated_length, plan_.end_offset);
   }

@@ -3,6 +3,7 @@
 #include <optional>
 #include <string>
 #include <unordered_map>
+#include <utility>
 
 #include "base/units.h"
 #include "protocol/segments.h"
@@ -32,7 +33,31 @@ class SegmentRouter {
 
   // The leader has answered the request for `segment_index` with `route`.
   void SetRoute(const Key& stream, uint32_t segment_index, Route route, Instant now) {
-    entries_.insert_or_assign(stream, Entry{std::move(route), segment_index, now});
+    entries_.insert_or_assign(stream, Entry{std::move(route), segment_index, now, segment_index});
+  }
+
+  struct AudioRoute {
+    std::optional<Route> route;
+    bool is_ahead = false;  // Without a route: a later video request may provide one.
+    bool has_video = false;
+  };
+
+  // An audio request has the route of the stream's video if that relay holds the segment or will
+  // soon, which is within `max_distance` segments of the last video request. A session's first
+  // audio segment starts in the video segment before it. A repeated request follows a failure.
+  AudioRoute RouteAudioRequest(const Key& stream, uint32_t audio_index, uint32_t segment_index,
+                               uint32_t max_distance) {
+    const auto found = entries_.find(stream);
+    if (found == entries_.end()) return {.is_ahead = true};
+    Entry& entry = found->second;
+    const int64_t lead = int64_t{segment_index} - entry.segment_index;
+    if (lead > max_distance) return {.is_ahead = true, .has_video = true};
+    const std::pair request(audio_index, segment_index);
+    if (-lead > max_distance || (segment_index <= entry.first_index && entry.first_index > 0) ||
+        std::exchange(entry.last_audio_request, request) == request) {
+      return {};
+    }
+    return {entry.route};
   }
 
   size_t route_count() const { return entries_.size(); }
@@ -46,6 +71,8 @@ class SegmentRouter {
     Route route;
     uint32_t segment_index = 0;  // Of the last request.
     Instant request_time;
+    uint32_t first_index = 0;
+    std::optional<std::pair<uint32_t, uint32_t>> last_audio_request;  // Its track and segment.
   };
 
   void EraseIdleRoutes(Instant now) {

@@ -61,7 +61,9 @@ std::optional<Instant> SegmentSessions::CheckLeaseExpiry(const RelayStream& stre
 void SegmentSessions::AcceptViewer(ViewerConnectionId viewer, const MediaResponse& response) {
   if (!session_by_request_.contains(viewer)) return driver_.AcceptViewer(viewer, response);
   // A switch can change the segment's size until its first byte, so the response states none.
-  driver_.AcceptViewer(viewer, {.content_type = response.content_type, .clock = response.clock});
+  driver_.AcceptViewer(viewer, {.content_type = response.content_type,
+                                .clock = response.clock,
+                                .segment = response.segment});
 }
 
 Bytes SegmentSessions::WriteToViewer(ViewerConnectionId viewer, const MediaWrite& write) {

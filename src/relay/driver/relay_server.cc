@@ -1,5 +1,6 @@
 #include "relay/driver/relay_server.h"
 
+#include "base/quoted_text.h"
 #include "capacity/link_rates.h"
 #include "node/driver/tcp_options.h"
 #include "protocol/header_names.h"
@@ -114,7 +115,7 @@ Status RelayServer::StartNode(const std::filesystem::path& data_directory) {
   }
   for (const ViewerRoute& route : kViewerRoutes) {
     HttpHandler handler = std::bind_front(&RelayServer::HandleViewerCall, this, std::cref(route));
-    if (route.pattern == kSegmentRoute) {
+    if (route.pattern == kSegmentRoute || route.pattern == kCmafFileRoute) {
       handler = std::bind_front(&SegmentRedirector::HandleRequest, segment_redirector_.get());
     }
     router.AddRoute(std::string(route.method), std::string(route.pattern), std::move(handler));
@@ -126,6 +127,9 @@ Status RelayServer::StartNode(const std::filesystem::path& data_directory) {
 // Every worker sees every command, so an acknowledgement also proves that all of them are running.
 void RelayServer::HandleCommand(const CommandHandle& command) {
   for (const auto& worker : workers_) worker->PostCommand(command);
+  for (const pb::StreamGeneration& release : command->releases()) {
+    audio_store_->EraseSession({release.stream_id(), release.generation()});
+  }
 }
 
 Signer RelayServer::GetSigner() const {
@@ -176,19 +180,29 @@ Task<HttpResponse> RelayServer::HandleMediaRequest(ServerRequest& request) {
 
 Task<HttpResponse> RelayServer::ServeSegment(ServerRequest& request, const MediaToken& token,
                                              Instant now) {
-  const auto index = FindIntegerParameter(request.target, kSegmentParameter, 0, INT32_MAX);
-  if (!index) co_return MakeErrorResponse(index.error());
+  const std::string text = *FindQueryParameter(request.target, kSegmentParameter);
+  const std::optional<SegmentName> name = SegmentName::Parse(text);
+  if (!name)
+    co_return MakeErrorResponse(MakeInvalidArgument("{} is not a segment", QuoteText(text)));
   if (request.method != "GET") co_return MakeSegmentMethodResponse();
-  const auto segment_index = static_cast<uint32_t>(**index);
+  const AudioSegmentStore::SessionKey session_key{token.stream_id, token.generation};
+  if (name->is_audio()) {
+    std::optional<std::string> body =
+        co_await audio_store_->WaitForSegment(session_key, *name->cmaf_prefix, name->index);
+    if (body) co_return MakeTextResponse(kCmafAudioContentType, std::move(*body));
+    co_return co_await segment_redirector_->ForwardReturnedRequest(request, *name, GetSigner());
+  }
+  std::optional<CmafVideoBody::Options> cmaf;
+  if (name->cmaf_prefix) cmaf = {audio_store_, session_key, name->cmaf_prefix->time_offset};
   const auto loan = std::make_shared<SocketLoan>();
   loan->awaits_next_request = true;
   ServeMedia(request,
              {.stream_id = token.stream_id,
               .generation = token.generation,
               .arrival_time = now,
-              .segment_index = segment_index},
-             {}, loan);
-  co_return co_await FinishSegmentRequest(request, segment_index, loan, GetSigner());
+              .segment_index = name->index},
+             {}, loan, std::move(cmaf));
+  co_return co_await FinishSegmentRequest(request, *name, loan, GetSigner());
 }
 
 Task<HttpResponse> RelayServer::HandleViewerCall(const ViewerRoute& route, ServerRequest& request) {
@@ -220,13 +234,15 @@ void RelayServer::HandleMediaStop(const HttpRequest& request,
 }
 
 void RelayServer::ServeMedia(ServerRequest& request, const MediaRequest& media_request,
-                             HttpHeaders call_fields, std::shared_ptr<SocketLoan> loan) {
+                             HttpHeaders call_fields, std::shared_ptr<SocketLoan> loan,
+                             std::optional<CmafVideoBody::Options> cmaf) {
   const ViewerConnection::Options options{media_request.is_head,
                                           request.is_http_1_0,
                                           resources_.max_transfer_size() / 2,
                                           !CanLimitRetransmissionTimeout(),
                                           request.peer_ip,
-                                          std::move(loan)};
+                                          std::move(loan),
+                                          std::move(cmaf)};
   auto connection = std::make_shared<ViewerConnection>(request.TakeSocket(), options,
                                                        node_->GetMeter(LinkDirection::kEgress),
                                                        std::move(call_fields));
@@ -251,6 +267,9 @@ void RelayServer::UpdateMetrics(MetricRegistry& metrics) {
              gateway_->forwarded_call_count());
   SetCounter(metrics, "relay_shed_calls_total",
              "Viewers' calls that this relay refused for overload", gateway_->shed_call_count());
+  SetCounter(metrics, "relay_forwarded_audio_segments_total",
+             "CMAF audio segments that this relay requested from a controller",
+             segment_redirector_->forwarded_audio_count());
   metrics.GetGauge("relay_streams", "Streams with an active plan").Set(total.stream_count);
   metrics.GetGauge("relay_viewers", "Connected viewers").Set(total.viewer_count);
   metrics.GetGauge("relay_buffer_used_bytes", "Allocated blocks of the pool")

@@ -38,7 +38,8 @@ class RelayServer {
   // Takes the connection of `request`. The response also has `call_fields`. With a `loan`, the
   // connection is persistent.
   void ServeMedia(ServerRequest& request, const MediaRequest& media_request,
-                  HttpHeaders call_fields = {}, std::shared_ptr<SocketLoan> loan = nullptr);
+                  HttpHeaders call_fields = {}, std::shared_ptr<SocketLoan> loan = nullptr,
+                  std::optional<CmafVideoBody::Options> cmaf = {});
   Signer GetSigner() const;
   // The refusal of a request from outside the territory of its token.
   std::optional<HttpResponse> CheckTerritory(const ServerRequest& request,
@@ -51,6 +52,7 @@ class RelayServer {
   ReloadableTerritoryMap territories_;
   HeartbeatVerifier heartbeat_verifier_;
   std::shared_ptr<RetiredKeyFile> retired_keys_;
+  const std::shared_ptr<AudioSegmentStore> audio_store_ = std::make_shared<AudioSegmentStore>();
   std::unique_ptr<DataNode> node_;
   std::unique_ptr<CallGateway> gateway_;
   std::unique_ptr<SegmentRedirector> segment_redirector_;

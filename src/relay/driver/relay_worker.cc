@@ -65,8 +65,7 @@ void RelayWorker::RefuseViewer(ViewerConnectionId viewer, MediaRefusal refusal) 
 
 Bytes RelayWorker::WriteToViewer(ViewerConnectionId viewer, const MediaWrite& write) {
   ViewerConnection& connection = *viewers_.at(viewer);
-  const Bytes size = connection.WriteBody(memory_, write.range);
-  if (write.is_last && size == write.range.size) connection.EndBody();
+  const Bytes size = connection.WriteBody(memory_, write.range, write.is_last);
   ScheduleWindowPoll(viewer, connection);
   return size;
 }

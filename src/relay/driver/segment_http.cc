@@ -2,8 +2,8 @@
 
 #include <fmt/ranges.h>
 
-#include "base/quoted_text.h"
 #include "protocol/api_codec.h"
+#include "relay/driver/audio_segment_store.h"
 
 namespace wavelength {
 namespace {
@@ -11,11 +11,37 @@ namespace {
 // The longest timeout of a player for the first byte of a response, apart from those without any.
 constexpr Duration kMaxPlanWait = 60s;
 constexpr Duration kPlanRetryDelay = 500ms;
+// At a start or a seek, a player requests audio and video together, and the leader takes less than
+// this to plan for the video.
+constexpr Duration kFirstRouteTimeout = 500ms;
+constexpr Duration kRoutePollInterval = 10ms;
 
 HttpResponse MakeRedirect(std::string location) {
   HttpResponse response = MakeEmptyResponse(302);
   response.headers.Add("Location", std::move(location));
   return response;
+}
+
+HttpResponse MakeSegmentRedirect(std::string_view media_url, const SegmentName& name) {
+  return MakeRedirect(fmt::format("{}&{}={}", media_url, kSegmentParameter, name.Format()));
+}
+
+// Absent unless `signer` has signed the return URL.
+std::optional<std::string> FindReturnUrl(const ServerRequest& request, const SegmentName& name,
+                                         const Signer& signer) {
+  const std::string url = FindQueryParameter(request.target, kReturnUrlParameter).value_or("");
+  const auto sign_url = [&](const Signer& key) {
+    return key.SignMessage(kReturnUrlParameter, url);
+  };
+  if (!signer.HasSigned(FindQueryParameter(request.target, kReturnSignatureParameter).value_or(""),
+                        sign_url)) {
+    return std::nullopt;
+  }
+  return url + name.Format();
+}
+
+HttpResponse MakeInvalidReturnUrlResponse() {
+  return MakeProblemResponse(403, "invalid_token", "the return URL is not valid on this relay");
 }
 
 }  // namespace
@@ -28,42 +54,82 @@ HttpResponse MakeSegmentMethodResponse() {
 }
 
 Task<HttpResponse> SegmentRedirector::HandleRequest(ServerRequest& request) {
-  const std::optional<uint32_t> index = ParseSegmentName(request.path_parameters[1]);
-  if (!index) {
-    co_return EncodeProblem(
-        {ProblemReason::kUnknownResource,
-         fmt::format("{} is not a segment", QuoteText(request.path_parameters[1]))});
+  const std::string& file = request.path_parameters[1];
+  const std::optional<SegmentName> name = SegmentName::Parse(file);
+  if (!name) {
+    const bool is_large =
+        file.ends_with(kSubtitlesExtension) || file.ends_with(kSubtitleSegmentExtension);
+    co_return co_await gateway_.ForwardCall(is_large ? CallClass::kCatalog : CallClass::kPlay,
+                                            request);
   }
   if (request.method != "GET") co_return MakeSegmentMethodResponse();
   const std::string route_key = fmt::format(
       "{}/{}", fmt::join(territories_->GetValue()->ListTerritories(request.peer_ip), ","),
       request.path_parameters[0]);
   std::optional<std::string> media_url;
+  if (name->is_audio()) {
+    if (!IsFfmpegUserAgent(request.headers.Get("User-Agent"))) {
+      media_url = co_await WaitForAudioRoute(route_key, *name);
+    }
+    if (media_url) co_return MakeSegmentRedirect(*media_url, *name);
+    co_return co_await ForwardAudioRequest(request);
+  }
   {
     const std::lock_guard lock(mutex_);
-    media_url = router_.RouteRequest(route_key, *index, ReadClock());
+    media_url = router_.RouteRequest(route_key, name->index, ReadClock());
   }
   if (!media_url) {
-    HttpResponse reply = co_await AskLeader(request);
+    HttpResponse reply = co_await AskLeader(CallClass::kStream, request);
     if (reply.status != 302) co_return reply;
     media_url = reply.headers.Get("Location");
     const std::lock_guard lock(mutex_);
-    router_.SetRoute(route_key, *index, *media_url, ReadClock());
+    router_.SetRoute(route_key, name->index, *media_url, ReadClock());
   }
-  co_return MakeRedirect(fmt::format("{}&{}={}", *media_url, kSegmentParameter, *index));
+  co_return MakeSegmentRedirect(*media_url, *name);
 }
 
-Task<HttpResponse> SegmentRedirector::AskLeader(ServerRequest& request) {
+Task<std::optional<std::string>> SegmentRedirector::WaitForAudioRoute(const std::string& route_key,
+                                                                      const SegmentName& name) {
+  const Instant arrival_time = ReadClock();
+  while (true) {
+    std::unique_lock lock(mutex_);
+    auto result = router_.RouteAudioRequest(route_key, name.cmaf_prefix->track.index, name.index,
+                                            AudioSegmentStore::kMaxLag);
+    lock.unlock();
+    const Duration timeout =
+        result.has_video ? AudioSegmentStore::kVideoRequestTimeout : kFirstRouteTimeout;
+    if (!result.is_ahead || ReadClock() - arrival_time >= timeout)
+      co_return std::move(result.route);
+    co_await SleepFor(kRoutePollInterval);
+  }
+}
+
+Task<HttpResponse> SegmentRedirector::ForwardAudioRequest(ServerRequest& request) {
+  ++forwarded_audio_count_;
+  return AskLeader(CallClass::kCatalog, request);
+}
+
+Task<HttpResponse> SegmentRedirector::ForwardReturnedRequest(ServerRequest& request,
+                                                             const SegmentName& name,
+                                                             Signer signer) {
+  const std::optional<std::string> url = FindReturnUrl(request, name, signer);
+  const size_t path_offset = url ? url->rfind("/v1/streams/") : std::string::npos;
+  if (path_offset == std::string::npos) co_return MakeInvalidReturnUrlResponse();
+  request.target = url->substr(path_offset);
+  co_return co_await ForwardAudioRequest(request);
+}
+
+Task<HttpResponse> SegmentRedirector::AskLeader(CallClass call_class, ServerRequest& request) {
   const Instant deadline = ReadClock() + kMaxPlanWait;
   while (true) {
-    HttpResponse reply = co_await gateway_.ForwardCall(CallClass::kStream, request);
+    HttpResponse reply = co_await gateway_.ForwardCall(call_class, request);
     if (reply.status != 503) co_return reply;
     co_await SleepFor(kPlanRetryDelay);
     if (ReadClock() >= deadline || request.IsAbandoned() || request.IsServerBusy()) co_return reply;
   }
 }
 
-Task<HttpResponse> FinishSegmentRequest(ServerRequest& request, uint32_t segment_index,
+Task<HttpResponse> FinishSegmentRequest(ServerRequest& request, SegmentName name,
                                         std::shared_ptr<SocketLoan> loan, Signer signer) {
   co_await loan->ended.WaitIndefinitely();
   if (!loan->socket) co_return HttpResponse();
@@ -72,16 +138,8 @@ Task<HttpResponse> FinishSegmentRequest(ServerRequest& request, uint32_t segment
     co_return HttpResponse();
   }
   request.ReturnSocket(std::move(*loan->socket), std::nullopt);
-  const std::string url = FindQueryParameter(request.target, kReturnUrlParameter).value_or("");
-  const auto sign_url = [&](const Signer& key) {
-    return key.SignMessage(kReturnUrlParameter, url);
-  };
-  if (!signer.HasSigned(FindQueryParameter(request.target, kReturnSignatureParameter).value_or(""),
-                        sign_url)) {
-    co_return MakeProblemResponse(403, "invalid_token",
-                                  "the return URL is not valid on this relay");
-  }
-  co_return MakeRedirect(fmt::format("{}{}{}", url, segment_index, kSegmentExtension));
+  const std::optional<std::string> url = FindReturnUrl(request, name, signer);
+  co_return url ? MakeRedirect(*url) : MakeInvalidReturnUrlResponse();
 }
 
 }  // namespace wavelength

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <atomic>
 #include <mutex>
 #include <string>
 
@@ -16,7 +17,8 @@ namespace wavelength {
 // For a HEAD request, which would otherwise move the stream.
 HttpResponse MakeSegmentMethodResponse();
 
-// Answers kSegmentRoute with a redirect to the stream's relay. Thread-safe.
+// Answers kSegmentRoute and kCmafFileRoute: a segment with a redirect to the stream's relay, and
+// any other file with the leader's response. Thread-safe.
 class SegmentRedirector {
  public:
   // `gateway` must outlive this object.
@@ -25,13 +27,25 @@ class SegmentRedirector {
 
   Task<HttpResponse> HandleRequest(ServerRequest& request);
 
+  // For an audio request that this relay has received with a media token, and cannot serve.
+  Task<HttpResponse> ForwardReturnedRequest(ServerRequest& request, const SegmentName& name,
+                                            Signer signer);
+
+  // The audio segments that have come from the leader.
+  int64_t forwarded_audio_count() const { return forwarded_audio_count_; }
+
  private:
   // A player ignores Retry-After, and some skip a segment after an error. So this waits until the
   // stream has a plan, as long as the player does.
-  Task<HttpResponse> AskLeader(ServerRequest& request);
+  Task<HttpResponse> AskLeader(CallClass call_class, ServerRequest& request);
+  Task<HttpResponse> ForwardAudioRequest(ServerRequest& request);
+  // Absent if the stream's relay will not have the segment.
+  Task<std::optional<std::string>> WaitForAudioRoute(const std::string& route_key,
+                                                     const SegmentName& name);
 
   CallGateway& gateway_;
   const ReloadableTerritoryMap territories_;
+  std::atomic<int64_t> forwarded_audio_count_ = 0;
   std::mutex mutex_;
   // From a public stream ID and the territories of the request's address to a media URL. That URL
   // is valid in one territory, so the leader must decide about a request from other territories.
@@ -41,7 +55,7 @@ class SegmentRedirector {
 // Waits until a worker has ended `loan`, which has the socket of `request`, and returns the socket
 // to the server. A refused request is redirected to its return URL, which `signer` must have
 // signed.
-Task<HttpResponse> FinishSegmentRequest(ServerRequest& request, uint32_t segment_index,
+Task<HttpResponse> FinishSegmentRequest(ServerRequest& request, SegmentName name,
                                         std::shared_ptr<SocketLoan> loan, Signer signer);
 
 }  // namespace wavelength

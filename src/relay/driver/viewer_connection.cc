@@ -72,7 +72,11 @@ void ViewerConnection::RefuseRequest(MediaRefusal refusal, std::string_view rela
   EndResponse();
 }
 
-void ViewerConnection::BeginResponse(const MediaResponse& response, std::string_view relay) {
+void ViewerConnection::BeginResponse(MediaResponse response, std::string_view relay) {
+  if (options_.cmaf) {
+    cmaf_body_ = std::make_unique<CmafVideoBody>(*options_.cmaf, response.segment);
+    response.content_type = kCmafVideoContentType;
+  }
   const bool is_chunked = !response.has_exact_end && !options_.is_http_1_0;
   if (is_chunked && !is_persistent()) call_fields_.Add("Connection", kPipeliningOption);
   pending_output_ = FormatMediaHeader(response, relay, is_chunked, std::exchange(call_fields_, {}),
@@ -89,11 +93,38 @@ bool ViewerConnection::IsHalfClosed() {
 }
 
 // A short write must mean a full socket, because the caller then waits until it is writable.
-Bytes ViewerConnection::WriteBody(const PoolMemory& memory, BufferRange range) {
+Bytes ViewerConnection::WriteBody(const PoolMemory& memory, BufferRange range, bool is_last) {
   bbr_restarter_.RestartIfDueAndUncongested(ReadClock());
-  const Bytes size = WriteWithinChunk(memory, range);
+  if (cmaf_body_) return WriteCmafFrames(memory, range, is_last);
+  Bytes size = WriteWithinChunk(memory, range);
   const bool needs_next_chunk = is_chunked_ && remaining_chunk_size_ == 0_B && size < range.size;
-  return needs_next_chunk ? size + WriteWithinChunk(memory, range.DropPrefix(size)) : size;
+  if (needs_next_chunk) size += WriteWithinChunk(memory, range.DropPrefix(size));
+  if (is_last && size == range.size) EndBody();
+  return size;
+}
+
+// It accepts all of `range` or nothing, so pending_output_ holds at most one range and one frame.
+Bytes ViewerConnection::WriteCmafFrames(const PoolMemory& memory, BufferRange range, bool is_last) {
+  WritePendingOutput();
+  if (!pending_output_.empty()) return 0_B;
+  TransferIovecs iovecs;
+  memory.AppendIovecs(range, iovecs);
+  cmaf_body_->AppendInput({iovecs.data(), iovecs.size()}, range.size);
+  // The chunk's size replaces the zeros once it is known.
+  if (is_chunked_) pending_output_.append(chunk_terminator_).append("00000000\r\n");
+  const size_t header_size = pending_output_.size();
+  cmaf_body_->WriteFrames(is_last, pending_output_);
+  if (const size_t size = pending_output_.size() - header_size; size == 0) {
+    pending_output_.clear();
+  } else if (is_chunked_) {
+    fmt::format_to(&pending_output_[std::exchange(chunk_terminator_, "\r\n").size()], "{:08x}",
+                   static_cast<uint32_t>(size));
+  }
+  if (is_last) cmaf_body_.reset();
+  is_last ? EndBody() : WritePendingOutput();
+  flow_->MarkWritten();
+  if (pending_output_.empty()) pending_output_.shrink_to_fit();
+  return range.size;
 }
 
 Bytes ViewerConnection::WriteWithinChunk(const PoolMemory& memory, BufferRange range) {

@@ -10,6 +10,7 @@
 #include "node/driver/traffic_meter.h"
 #include "protocol/http_message.h"
 #include "relay/core/relay_effects.h"
+#include "relay/driver/cmaf_video_body.h"
 #include "relay/driver/pool_memory.h"
 #include "relay/driver/socket_loan.h"
 
@@ -29,6 +30,7 @@ class ViewerConnection {
     std::string peer_ip;
     // If set, the connection is persistent: a refusal or a complete response returns the socket.
     std::shared_ptr<SocketLoan> loan;
+    std::optional<CmafVideoBody::Options> cmaf;  // If set, the segment is sent as CMAF video.
   };
 
   // The response also has `call_fields`.
@@ -46,9 +48,10 @@ class ViewerConnection {
   const std::string& peer_ip() const { return options_.peer_ip; }
 
   void RefuseRequest(MediaRefusal refusal, std::string_view relay);
-  void BeginResponse(const MediaResponse& response, std::string_view relay);
+  void BeginResponse(MediaResponse response, std::string_view relay);
   // Returns the size accepted. A failed connection accepts nothing, and its poller reports it.
-  Bytes WriteBody(const PoolMemory& memory, BufferRange range);
+  // Once the last range is accepted, it calls EndBody.
+  Bytes WriteBody(const PoolMemory& memory, BufferRange range, bool is_last = false);
   // Writes the last chunk, by which a viewer knows that its last frame is complete.
   void EndBody();
   // Requires that the viewer has acknowledged the body, so that the socket has buffer space. A
@@ -82,6 +85,7 @@ class ViewerConnection {
  private:
   void ReturnSocket();
   // These return the size accepted.
+  Bytes WriteCmafFrames(const PoolMemory& memory, BufferRange range, bool is_last);
   Bytes WriteWithinChunk(const PoolMemory& memory, BufferRange range);
   Bytes CopyBody(const PoolMemory& memory, BufferRange range);
   Bytes CopyBodyInParts(const PoolMemory& memory, BufferRange range);
@@ -110,6 +114,7 @@ class ViewerConnection {
   std::string_view chunk_terminator_;  // Precedes the next chunk size; empty before the first.
   Bytes remaining_chunk_size_;
   std::string pending_output_;
+  std::unique_ptr<CmafVideoBody> cmaf_body_;  // Until its input has ended.
 };
 
 }  // namespace wavelength

@@ -46,6 +46,7 @@ pb::StreamRequest MakeStreamRequest(const StreamCall& call, const PlacedTitle* t
   request.set_is_stock_player(call.is_stock_player);
   request.set_cannot_reconnect(call.cannot_reconnect);
   request.set_awaits_burst(call.awaits_burst);
+  request.set_is_dash(call.is_dash);
   request.set_segment_window_us(call.segment_window.count());
   request.set_guard_margin_us(ComputeGuardMargin(call.round_trip).count());
   return request;

@@ -20,6 +20,7 @@ StreamReply DescribeStream(LeaderContext& context, StreamId id) {
   reply.rendition = summary.rendition;
   reply.is_protected = summary.is_protected;
   reply.is_segmented = summary.is_segmented;
+  reply.is_dash = summary.is_dash;
   reply.is_connected = IsViewerConnected(context, entry);
   reply.startup_delay = summary.startup_delay;
   reply.first_frame_index = summary.first_frame_index;

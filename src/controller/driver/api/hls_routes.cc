@@ -1,6 +1,9 @@
+#include "base/quoted_text.h"
 #include "controller/core/calls/problems.h"
+#include "controller/driver/api/cmaf_files.h"
 #include "controller/driver/api/stock_player_handler.h"
 #include "controller/driver/api/stream_service.h"
+#include "media/dash_manifest.h"
 #include "media/hls_playlists.h"
 #include "protocol/header_names.h"
 #include "protocol/segments.h"
@@ -21,13 +24,38 @@ bool UsesRedundantVariants(const ServerRequest& request) {
   return request.headers.Get("User-Agent").starts_with("Mozilla/");
 }
 
+enum class StreamFile { kMasterPlaylist, kMediaPlaylist, kDashManifest, kCmafFile };
+enum class Container { kTs, kCmaf, kCmafIfPossible };
+
+Result<Container> ChooseContainer(const ServerRequest& request) {
+  const std::optional<std::string> name = FindQueryParameter(request.target, "container");
+  if (name == "ts") return Container::kTs;
+  if (name == "cmaf") return Container::kCmaf;
+  if (name) return MakeInvalidArgument("container must be ts or cmaf, not {}", QuoteText(*name));
+  return IsFfmpegUserAgent(request.headers.Get("User-Agent")) ? Container::kTs
+                                                              : Container::kCmafIfPossible;
+}
+
+std::string FormatDirectoryUrl(std::string_view base_url, std::string_view public_id,
+                               bool is_cmaf) {
+  return fmt::format("{}/v1/streams/{}/{}/", base_url, public_id, is_cmaf ? "cmaf" : "hls");
+}
+
+// An admitted stream that a request may read.
+struct ReadableStream {
+  ApiReply reply;
+  std::shared_ptr<const PlacedTitle> placed;
+  std::vector<std::string> relay_urls;  // See ChooseRedirectingRelays; not empty.
+};
+
 class HlsRoutes {
  public:
-  explicit HlsRoutes(const ApiContext& context) : context_(context), service_(context) {}
+  explicit HlsRoutes(const ApiContext& context)
+      : context_(context), service_(context), cmaf_files_(context.titles) {}
 
-  // Admits a stream, and answers with its master playlist.
-  Task<HttpResponse> PlayTitle(ServerRequest& request) const {
-    Result<StreamCall> call = DecodePlay(request);
+  // Admits a stream, and answers with its master playlist or its MPD.
+  Task<HttpResponse> PlayTitle(std::string_view format, ServerRequest& request) const {
+    Result<StreamCall> call = DecodePlay(request, format);
     if (!call) co_return MakeErrorResponse(call.error());
     if (request.IsServerBusy()) co_return EncodeProblem(MakeBusyServerProblem());
     const HttpHandler execute = [&](ServerRequest& routed) { return ExecutePlay(routed, *call); };
@@ -37,34 +65,39 @@ class HlsRoutes {
     co_return response;
   }
 
-  Task<HttpResponse> GetPlaylist(bool is_master, ServerRequest& request) const {
+  Task<HttpResponse> GetFile(StreamFile file, ServerRequest& request) const {
     const std::optional<StreamId> id = VerifyId(request);
     if (!id) co_return MakeUnknownStreamResponse("the stream ID is not valid");
     if (request.IsServerBusy()) co_return EncodeProblem(MakeBusyServerProblem());
-    const HttpHandler execute = [&](ServerRequest& routed) {
-      return MakePlaylist(routed, *id, is_master);
-    };
+    const HttpHandler execute = [&](ServerRequest& routed) { return MakeFile(routed, *id, file); };
     co_return co_await context_.shard_router.RouteToLeader(GetShardOfStream(*id), request, execute,
                                                            /*may_wait=*/true);
+  }
+
+  Task<HttpResponse> GetCmafFile(ServerRequest& request) const {
+    const std::optional<SegmentName> name = SegmentName::Parse(request.path_parameters[1]);
+    return name && !name->is_audio() ? LocateSegment(request)
+                                     : GetFile(StreamFile::kCmafFile, request);
   }
 
   // For a SegmentRedirector: redirects to a media URL that serves this segment and the next ones.
   Task<HttpResponse> LocateSegment(ServerRequest& request) const {
     const std::optional<StreamId> id = VerifyId(request);
     if (!id) co_return MakeUnknownStreamResponse("the stream ID is not valid");
-    const std::optional<uint32_t> index = ParseSegmentName(request.path_parameters[1]);
-    if (!index || (!request.relay && !context_.shard_router.IsForwarded(request))) {
+    const std::optional<SegmentName> name = SegmentName::Parse(request.path_parameters[1]);
+    if (!name || name->is_audio() ||
+        (!request.relay && !context_.shard_router.IsForwarded(request))) {
       co_return EncodeProblem({ProblemReason::kUnknownResource,
                                "a segment is served by the relay that its playlist names"});
     }
     const StreamCall call{.kind = StreamCallKind::kLocate,
                           .stream_id = *id,
                           .client_position = ClientPosition{.is_playing = false},
-                          .segment_index = index};
+                          .segment_index = name->index};
     const HttpHandler execute = [&](ServerRequest& routed) { return ExecuteLocate(routed, call); };
     HttpResponse response =
         co_await context_.shard_router.RouteToLeader(GetShardOfStream(*id), request, execute);
-    if (response.status == 302 && request.relay) AddReturnUrl(request, response);
+    if (response.status == 302 && request.relay) AddReturnUrl(request, *name, response);
     co_return response;
   }
 
@@ -73,8 +106,9 @@ class HlsRoutes {
     return VerifyStreamId(context_.secret.GetSigner(kStreamKeyPath), request.path_parameters[0]);
   }
 
-  Result<StreamCall> DecodePlay(ServerRequest& request) const {
-    WL_ASSIGN_OR_RETURN(StreamCall call, DecodePlayQuery(request, "hls"));
+  Result<StreamCall> DecodePlay(ServerRequest& request, std::string_view format) const {
+    WL_RETURN_IF_ERROR(ChooseContainer(request));
+    WL_ASSIGN_OR_RETURN(StreamCall call, DecodePlayQuery(request, format));
     call.max_wait = std::min(call.max_wait.value_or(context_.config.admission.default_queue_wait),
                              kMaxPlaylistWait);
     WL_RETURN_IF_ERROR(service_.PreparePlay(request, call));
@@ -83,6 +117,7 @@ class HlsRoutes {
 
   Task<HttpResponse> ExecutePlay(ServerRequest& request, StreamCall call) const {
     call.forwarding_delay = context_.shard_router.GetForwardingDelay(request);
+    const StreamFile file = call.is_dash ? StreamFile::kDashManifest : StreamFile::kMasterPlaylist;
     const StreamCall claim{.kind = StreamCallKind::kClaim,
                            .prober_key = ComputePlayerKey(context_, request),
                            .is_probe = IsProbeRequest(request)};
@@ -93,7 +128,7 @@ class HlsRoutes {
       reply = co_await service_.ExecuteCall(std::move(call));
     }
     if (reply.stream.problem) co_return EncodeProblem(*reply.stream.problem);
-    co_return co_await MakePlaylist(request, reply.stream.stream_id, /*is_master=*/true);
+    co_return co_await MakeFile(request, reply.stream.stream_id, file);
   }
 
   Task<HttpResponse> ExecuteLocate(ServerRequest& request, StreamCall call) const {
@@ -102,7 +137,7 @@ class HlsRoutes {
     co_return EncodeStreamReply(StreamCallKind::kLocate, reply);
   }
 
-  Task<HttpResponse> MakePlaylist(ServerRequest& request, StreamId id, bool is_master) const {
+  Task<HttpResponse> MakeFile(ServerRequest& request, StreamId id, StreamFile file) const {
     // The queue's own answer to a play with this wait comes first.
     StreamCall call{.kind = StreamCallKind::kGet,
                     .stream_id = id,
@@ -111,7 +146,9 @@ class HlsRoutes {
     const ApiReply reply = co_await service_.ExecuteCall(std::move(call));
     const StreamReply& stream = reply.stream;
     if (stream.problem) co_return EncodeProblem(*stream.problem);
-    if (!stream.is_segmented) co_return MakeUnknownStreamResponse("the stream's format is not hls");
+    if (!stream.is_segmented) {
+      co_return MakeUnknownStreamResponse("the stream's format is neither hls nor dash");
+    }
     if (stream.state == pb::STREAM_QUEUED) {
       co_return EncodeProblem(MakeTransientProblem(ProblemReason::kQueued, "the stream is queued"));
     }
@@ -121,25 +158,68 @@ class HlsRoutes {
       co_return EncodeProblem(MakeTransientProblem(
           ProblemReason::kNodeUnavailable, "the stream's title or every relay is unavailable"));
     }
-    const RenditionLadder ladder = placed->title->renditions();
-    for (std::string& url : urls) url = FormatHlsUrl(url, reply.public_id);
-    if (!is_master) {
-      const Duration position(stream.reservation->request().position_us());
-      co_return MakeTextResponse(
-          kHlsContentType,
-          FormatMediaPlaylist(ladder, position, request.relay ? "" : urls[0], kSegmentExtension));
+    const ReadableStream readable{reply, placed, std::move(urls)};
+    Result<HttpResponse> response;
+    if (file == StreamFile::kMasterPlaylist) {
+      response = co_await MakeMasterPlaylist(request, readable);
+    } else if (file == StreamFile::kDashManifest) {
+      response = co_await MakeDashManifest(readable);
+    } else {
+      response = co_await MakeTrackFile(request, readable, file == StreamFile::kCmafFile);
     }
-    if (!UsesRedundantVariants(request)) urls.resize(1);
-    for (size_t index = 0; index < urls.size(); ++index) {
-      urls[index] += index == 0 ? "media.m3u8" : fmt::format("media.m3u8?copy={}", index);
-    }
-    HttpResponse response = MakeTextResponse(kHlsContentType, FormatMasterPlaylist(ladder, urls));
-    response.headers.Add(kTitleVersionHeader, FormatHexWord(stream.title_version));
-    co_return response;
+    if (response) response->headers.Add(kTitleVersionHeader, FormatHexWord(stream.title_version));
+    co_return ToResponse(std::move(response));
   }
 
-  static std::string FormatHlsUrl(std::string_view base_url, std::string_view public_id) {
-    return fmt::format("{}/v1/streams/{}/hls/", base_url, public_id);
+  Task<Result<HttpResponse>> MakeMasterPlaylist(const ServerRequest& request,
+                                                const ReadableStream& stream) const {
+    WL_CO_ASSIGN_OR_RETURN(const Container container, ChooseContainer(request));
+    std::optional<CmafTracks> tracks;
+    if (container != Container::kTs) {
+      Result<CmafTracks> loaded =
+          co_await cmaf_files_.LoadTracks(stream.reply.stream, *stream.placed);
+      if (!loaded && container == Container::kCmaf) co_return loaded.error();
+      if (loaded) tracks = std::move(*loaded);
+    }
+    std::vector<CmafVariantCopy> copies;
+    std::vector<std::string> ts_playlist_urls;
+    for (const std::string& url : stream.relay_urls) {
+      copies.push_back({FormatDirectoryUrl(url, stream.reply.public_id, tracks.has_value()),
+                        copies.empty() ? "" : fmt::format("?copy={}", copies.size())});
+      ts_playlist_urls.push_back(copies.back().directory_url + "media.m3u8" + copies.back().query);
+      if (!UsesRedundantVariants(request)) break;
+    }
+    co_return MakeTextResponse(
+        kHlsContentType,
+        tracks ? FormatCmafMasterPlaylist(MakePresentation(*stream.placed, *tracks), copies)
+               : FormatMasterPlaylist(stream.placed->title->renditions(), ts_playlist_urls));
+  }
+
+  Task<Result<HttpResponse>> MakeDashManifest(const ReadableStream& stream) const {
+    WL_CO_ASSIGN_OR_RETURN(const CmafTracks tracks,
+                           co_await cmaf_files_.LoadTracks(stream.reply.stream, *stream.placed));
+    std::vector<std::string> base_urls;
+    for (const std::string& relay_url : stream.relay_urls) {
+      std::string url = FormatDirectoryUrl(relay_url, stream.reply.public_id, /*is_cmaf=*/true);
+      if (std::ranges::count(base_urls, url) == 0) base_urls.push_back(std::move(url));
+    }
+    co_return MakeTextResponse(
+        kDashContentType, FormatDashManifest(MakePresentation(*stream.placed, tracks), base_urls));
+  }
+
+  Task<Result<HttpResponse>> MakeTrackFile(const ServerRequest& request,
+                                           const ReadableStream& stream, bool is_cmaf) const {
+    const std::string url_prefix =
+        request.relay ? ""
+                      : FormatDirectoryUrl(stream.relay_urls[0], stream.reply.public_id, is_cmaf);
+    if (is_cmaf) {
+      co_return co_await cmaf_files_.MakeFile(stream.reply.stream, *stream.placed,
+                                              request.path_parameters[1], url_prefix);
+    }
+    const Duration position(stream.reply.stream.reservation->request().position_us());
+    co_return MakeTextResponse(kHlsContentType,
+                               FormatMediaPlaylist(stream.placed->title->renditions(), position,
+                                                   url_prefix, kSegmentExtension));
   }
 
   // The relay of each copy of the variant. The first is the stream's backup, which does not fail
@@ -165,8 +245,10 @@ class HlsRoutes {
     return urls;
   }
 
-  void AddReturnUrl(const ServerRequest& request, HttpResponse& response) const {
-    const std::string url = FormatHlsUrl(request.relay->url(), request.path_parameters[0]);
+  void AddReturnUrl(const ServerRequest& request, const SegmentName& name,
+                    HttpResponse& response) const {
+    const std::string url = FormatDirectoryUrl(request.relay->url(), request.path_parameters[0],
+                                               name.cmaf_prefix.has_value());
     const Signer signer = context_.secret.GetSigner(
         FormatRelayKeyPath(context_.self.shard, response.headers.Get(kRelayHeader)));
     std::string location =
@@ -179,6 +261,7 @@ class HlsRoutes {
 
   const ApiContext& context_;
   const StreamService service_;
+  mutable CmafFiles cmaf_files_;
 };
 
 }  // namespace
@@ -186,13 +269,19 @@ class HlsRoutes {
 void AddHlsRoutes(HttpRouter& router, const ApiContext& context) {
   const auto routes = std::make_shared<HlsRoutes>(context);
   router.AddRoute("GET", "/v1/titles/{id}/master.m3u8",
-                  std::bind_front(&HlsRoutes::PlayTitle, routes));
+                  std::bind_front(&HlsRoutes::PlayTitle, routes, "hls"));
+  router.AddRoute("GET", "/v1/titles/{id}/manifest.mpd",
+                  std::bind_front(&HlsRoutes::PlayTitle, routes, "dash"));
   router.AddRoute("GET", "/v1/streams/{id}/hls/master.m3u8",
-                  std::bind_front(&HlsRoutes::GetPlaylist, routes, /*is_master=*/true));
+                  std::bind_front(&HlsRoutes::GetFile, routes, StreamFile::kMasterPlaylist));
   router.AddRoute("GET", "/v1/streams/{id}/hls/media.m3u8",
-                  std::bind_front(&HlsRoutes::GetPlaylist, routes, /*is_master=*/false));
+                  std::bind_front(&HlsRoutes::GetFile, routes, StreamFile::kMediaPlaylist));
   router.AddRoute("GET", std::string(kSegmentRoute),
                   std::bind_front(&HlsRoutes::LocateSegment, routes));
+  router.AddRoute("GET", "/v1/streams/{id}/cmaf/manifest.mpd",
+                  std::bind_front(&HlsRoutes::GetFile, routes, StreamFile::kDashManifest));
+  router.AddRoute("GET", std::string(kCmafFileRoute),
+                  std::bind_front(&HlsRoutes::GetCmafFile, routes));
 }
 
 }  // namespace wavelength

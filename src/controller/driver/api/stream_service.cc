@@ -54,6 +54,10 @@ Status StreamService::PreparePlay(ServerRequest& request, StreamCall& call) cons
                     .idempotency_key = std::string(request.headers.Get("Idempotency-Key"))};
   WL_ASSIGN_OR_RETURN(caller.viewer, context_.viewer_authorizer.AuthorizeViewer(request, caller.ip,
                                                                                 call.viewer_scope));
+  if (const auto placed = call.is_dash ? context_.titles.registry().FindById(call.title) : nullptr;
+      placed && placed->title->is_synthetic()) {
+    return MakeInvalidArgument("format dash needs a title with media, and this one is synthetic");
+  }
   if (caller.idempotency_key.empty()) {
     caller.idempotency_key = GenerateSecret();
     request.headers.Remove("Idempotency-Key");
@@ -89,8 +93,8 @@ Task<ApiReply> StreamService::ExecuteCall(StreamCall call) const {
     reply.media_url = fmt::format("{}/v1/streams/{}/media/{}", public_url_, reply.public_id,
                                   stream.playback_index);
     if (stream.is_segmented) {
-      reply.manifest_url =
-          fmt::format("{}/v1/streams/{}/hls/master.m3u8", public_url_, reply.public_id);
+      reply.manifest_url = fmt::format("{}/v1/streams/{}/{}", public_url_, reply.public_id,
+                                       stream.is_dash ? "cmaf/manifest.mpd" : "hls/master.m3u8");
     }
     if (!stream.relay.empty() && (kind == StreamCallKind::kPlay || kind == StreamCallKind::kGet)) {
       // No plan has generation 0, so the token gets no media.
