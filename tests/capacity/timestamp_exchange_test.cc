@@ -91,5 +91,30 @@ TEST_F(TimestampExchangeTest, TheRolesAlternateAndASilentPeerLosesItsTurns) {
   EXPECT_LE(counts["silent"], 4);
 }
 
+TEST(RegionTimestampTest, QuietRegionsTakeTurnsAndOneWithAQueueGetsEachSlot) {
+  std::vector<std::pair<std::string, TimestampMessage>> requests;
+  TimestampExchange exchange(MakeHello("origin-0", pb::ROLE_ORIGIN),
+                             [&](const pb::NodeHello& peer, const TimestampMessage& request) {
+                               requests.emplace_back(peer.region(), request);
+                             });
+  pb::PeerList peers;
+  for (const std::string region : {"a", "b", "c", "d", "e", "f"})
+    (*peers.add_peers() = MakeHello("relay-" + region, pb::ROLE_RELAY)).set_region(region);
+  exchange.SetPeers(peers);
+  std::map<std::string, int> counts;
+  for (int slot = 0; slot < 36; ++slot) {
+    const Instant now(100s + 20ms * slot);
+    exchange.SendToRegions(now);
+    for (auto [region, reply] : std::exchange(requests, {})) {
+      counts[region] += slot >= 6 ? 1 : 0;
+      reply.request_arrival_time = reply.reply_time =
+          now + (region == "c" && slot >= 3 ? 9ms : 1ms);
+      exchange.HandleReply(reply, reply.reply_time + 1ms);
+    }
+  }
+  EXPECT_EQ(counts, (std::map<std::string, int>{
+                        {"a", 10}, {"b", 10}, {"c", 30}, {"d", 10}, {"e", 10}, {"f", 10}}));
+}
+
 }  // namespace
 }  // namespace wavelength

@@ -14,6 +14,10 @@ inline constexpr Duration kBatchCycle = 240ms;
 inline constexpr Duration kSlotTime = 20ms;
 inline constexpr int kSlotsPerCycle = kBatchCycle / kSlotTime;
 
+// A path without a queue gets a timestamp in one of this many slots. A queue that begins in between
+// is found up to 40 ms later.
+inline constexpr int kQuietSlotCount = 3;
+
 // The interval of padding, and of timestamps while a drop is being measured. It is the longest
 // queue that one order of padding can cause.
 inline constexpr Duration kPaddingInterval = 5ms;

@@ -4,6 +4,7 @@
 #include <utility>
 
 #include "base/random.h"
+#include "capacity/media/batch_cycle.h"
 
 namespace wavelength {
 namespace {
@@ -65,8 +66,15 @@ void TimestampExchange::SendToNextPeer(Instant now) {
   }
 }
 
-void TimestampExchange::SendToEachRegion(Instant now) {
-  for (auto& [region, rotation] : region_rotations_) SendToRotation(rotation, now);
+void TimestampExchange::SendToRegions(Instant now) {
+  const size_t region_count = region_rotations_.size();
+  if (region_count == 0) return;
+  const size_t turn_count = (region_count + kQuietSlotCount - 1) / kQuietSlotCount;
+  next_region_index_ = (next_region_index_ + turn_count) % region_count;
+  size_t index = region_count - next_region_index_;
+  for (auto& [region, rotation] : region_rotations_) {
+    if (index++ % region_count < turn_count || rotation.has_queue) SendToRotation(rotation, now);
+  }
 }
 
 std::optional<TimestampExchange::PathDelays> TimestampExchange::HandleReply(
@@ -82,9 +90,12 @@ std::optional<TimestampExchange::PathDelays> TimestampExchange::HandleReply(
   // The round trip does not depend on the offset of the clocks, which a restart of the peer
   // changes.
   const Duration total = peer.round_trip_filter.AddSample(outbound + inbound, arrival_time);
-  return PathDelays{peer.hello.region(),
-                    std::min(peer.outbound_filter.AddSample(outbound, arrival_time), total),
-                    std::min(peer.inbound_filter.AddSample(inbound, arrival_time), total)};
+  const PathDelays delays{peer.hello.region(),
+                          std::min(peer.outbound_filter.AddSample(outbound, arrival_time), total),
+                          std::min(peer.inbound_filter.AddSample(inbound, arrival_time), total)};
+  if (const auto region = region_rotations_.find(delays.region); region != region_rotations_.end())
+    region->second.has_queue = delays.outbound >= kMinQueueDelay;
+  return delays;
 }
 
 }  // namespace wavelength

@@ -43,8 +43,10 @@ class TimestampExchange {
   void SetPeers(const pb::PeerList& peers);
   // To one peer. The roles alternate, and the peers of each take turns.
   void SendToNextPeer(Instant now);
-  // To one relay of each region.
-  void SendToEachRegion(Instant now);
+  // Call in each slot. To one relay of each region whose path has a queue. The other regions take
+  // turns, so that each gets a timestamp every kQuietSlotCount slots, or more often if they are
+  // few.
+  void SendToRegions(Instant now);
   // Absent if the peer has been removed, or has answered that request or a later one before.
   std::optional<PathDelays> HandleReply(const TimestampMessage& reply, Instant arrival_time);
 
@@ -64,6 +66,7 @@ class TimestampExchange {
   struct Rotation {
     std::vector<uint32_t> peer_ids;
     size_t next_index = 0;
+    bool has_queue = false;  // In its last timestamp. Only for a region.
   };
 
   // Returns false if no peer of `rotation` answers.
@@ -76,6 +79,7 @@ class TimestampExchange {
   std::array<Rotation, 2> role_rotations_;  // By pb::NodeRole.
   size_t next_role_ = 0;
   std::map<std::string, Rotation> region_rotations_;
+  size_t next_region_index_ = 0;
 };
 
 }  // namespace wavelength

@@ -172,6 +172,10 @@ void ControllerSession::BroadcastMessage(pb::NodeMessage message) {
   for (const auto& [connection, shard] : shard_by_connection_) SendMessage(connection, message);
 }
 
+void ControllerSession::SendToLeaders(pb::NodeMessage message) {
+  for (const auto& [index, shard] : shards_) SendMessage(shard.leader_connection, message);
+}
+
 std::optional<pb::ForwardedCapacity> ControllerSession::GetUnreportedCapacity(Instant now) const {
   pb::ForwardedCapacity message;
   for (const auto& [index, shard] : shards_) {

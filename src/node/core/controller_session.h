@@ -51,8 +51,8 @@ class ControllerSession {
   // Sends `capacity` to every controller, unless its version is the current one.
   void SetCapacity(const pb::NodeCapacity& capacity);
 
-  // Sends `message` to every controller.
-  void BroadcastMessage(pb::NodeMessage message);
+  // To the sender of each shard's last command.
+  void SendToLeaders(pb::NodeMessage message);
 
   // Present while a shard's leader is silent, if a link's limit is below its demand or a stream
   // has no viewer.
@@ -95,6 +95,8 @@ class ControllerSession {
   void AddViewerlessStreams(Instant now, pb::ForwardedCapacity& message) const;
   static void UpdateLedgerOrigin(Shard& shard, Instant origin, Instant now);
   void ExchangeShareNotices(const pb::NodeCommand& command, Instant now, pb::NodeMessage& message);
+  // Sends `message` to every controller.
+  void BroadcastMessage(pb::NodeMessage message);
   // Adds the epoch. Does nothing if `connection` is closed.
   void SendMessage(ControllerConnectionId connection, pb::NodeMessage& message);
 

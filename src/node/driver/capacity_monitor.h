@@ -25,7 +25,7 @@ struct CapacityMonitorOptions {
   LinkPacer* egress_pacer = nullptr;
   LinkPacer* ingress_pacer = nullptr;       // Null for an origin.
   DeliveryMeter* delivery_meter = nullptr;  // Null for an origin. It must outlive the monitor.
-  // Sends the evidence about shared links to all controllers, on the monitor's thread.
+  // Sends the evidence about shared links to the leaders, on the monitor's thread.
   std::function<void(pb::NodeMessage)> send_evidence;
   ForwardingCallbacks forwarding;
   PeerFilter may_probe;  // May be empty. Must be thread-safe.

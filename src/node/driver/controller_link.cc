@@ -40,9 +40,9 @@ void ControllerLink::SetCapacity(const pb::NodeCapacity& capacity) {
   session_.SetCapacity(capacity);
 }
 
-void ControllerLink::BroadcastMessage(pb::NodeMessage message) {
+void ControllerLink::SendToLeaders(pb::NodeMessage message) {
   const std::lock_guard lock(mutex_);
-  session_.BroadcastMessage(std::move(message));
+  session_.SendToLeaders(std::move(message));
 }
 
 std::optional<pb::ForwardedCapacity> ControllerLink::GetUnreportedCapacity() {

@@ -51,7 +51,7 @@ Result<std::unique_ptr<DataNode>> DataNode::Create(const ClusterConfig& cluster,
       .ingress_pacer = options.ingress_pacer,
       .delivery_meter = options.delivery_meter,
       .send_evidence = [&link = node->link_](pb::NodeMessage message) {
-        link.BroadcastMessage(std::move(message));
+        link.SendToLeaders(std::move(message));
       }};
   monitor_options.credentials.get_key_path_suffix =
       std::bind_front(&DataNode::GetProbeKeyPathSuffix, node.get());

@@ -13,8 +13,9 @@
 namespace wavelength {
 namespace {
 
-// A reading that took longer has no exact time. A repetition is faster, as it skips idle flows.
-constexpr Duration kMaxReadingTime = 500us;
+// A reading that took longer has no time within the 2 ms that a proof allows. A repetition is
+// faster, as it skips idle flows.
+constexpr Duration kMaxReadingTime = 1500us;
 constexpr int kMaxReadingCount = 3;
 // A timestamp with its UDP, IP and Ethernet headers, as the TCP payload that it displaces.
 constexpr Bytes kTimestampGoodputSize = (TimestampSocket::kDatagramSize + 42_B) * 1448 / 1514;

@@ -12,6 +12,8 @@ namespace {
 constexpr Duration kMaxAcknowledgementAge = 1s;
 // Several writes to viewers, so that one distant viewer hardly moves the mean.
 constexpr Bytes kRoundTripAveragingSize = 1_MiB;
+// From the first segment of a write until it is marked, and until the end of a reading.
+constexpr Duration kMaxWriteTime = 2ms;
 // A path that retransmits less is assumed to lose segments at random.
 constexpr double kMinLossFraction = 0.02;
 
@@ -53,13 +55,11 @@ TrafficMeter::Flow::~Flow() {
 
 TrafficMeter::Reading TrafficMeter::Read() {
   const std::scoped_lock lock(mutex_);
+  const Instant now = ReadClock();
   for (Flow* flow : flows_) {
-    const bool is_written = flow->is_written_.load(std::memory_order_relaxed);
-    if (is_written) flow->is_written_ = false;
-    if (direction_ == LinkDirection::kIngress || is_written ||
-        flow->statistics_.has_outstanding_data) {
-      flow->UpdateDelivered();
-    }
+    if (!flow->MayHaveDelivered(now)) continue;
+    flow->write_time_ = Flow::kNoWrite;
+    flow->UpdateDelivered();
   }
   unread_size_ = 0_B;
   return {delivered_, delivered_by_region_, lossy_size_, FromSeconds(mean_round_trip_s_),
@@ -71,6 +71,13 @@ void TrafficMeter::AddRoundTrip(Duration round_trip, Bytes size) {
   last_round_trip_s_ = std::lerp(last_round_trip_s_, ToSeconds(round_trip), size / unread_size_);
   mean_round_trip_s_ = std::lerp(mean_round_trip_s_, ToSeconds(round_trip),
                                  std::min(size / kRoundTripAveragingSize, 1.0));
+}
+
+// No byte is acknowledged sooner than a round trip after its write.
+bool TrafficMeter::Flow::MayHaveDelivered(Instant now) const {
+  return meter_.direction_ == LinkDirection::kIngress || statistics_.has_outstanding_data ||
+         write_time_.load(std::memory_order_relaxed) <=
+             now + kMaxWriteTime - statistics_.min_round_trip;
 }
 
 void TrafficMeter::Flow::UpdateDelivered() {

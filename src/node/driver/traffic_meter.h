@@ -24,19 +24,25 @@ class TrafficMeter {
     ~Flow();
 
     // Egress only: call after each write has completed. The meter skips idle connections.
-    void MarkWritten() { is_written_.store(true, std::memory_order_relaxed); }
+    void MarkWritten() {
+      if (write_time_.load(std::memory_order_relaxed) == kNoWrite)
+        write_time_.store(ReadClock(), std::memory_order_relaxed);
+    }
 
    private:
     friend class TrafficMeter;
 
+    static constexpr Instant kNoWrite = Instant::max();
+
     // These require the lock of the meter's mutex.
+    bool MayHaveDelivered(Instant now) const;
     void UpdateDelivered();
     void AddDelivered(Bytes size);
     Bytes EstimateReceived(const TcpStatistics& former) const;
 
     TrafficMeter& meter_;
     const int descriptor_;
-    std::atomic<bool> is_written_ = false;
+    std::atomic<Instant> write_time_ = kNoWrite;  // Of the first write since the last update.
     // Guarded by the meter's mutex.
     size_t index_ = 0;
     TcpStatistics statistics_;

@@ -82,7 +82,7 @@ Instant DataNodeProcess::SendPeriodicEvidence() {
   if (now() < next_evidence_time_) return next_evidence_time_;
   next_evidence_time_ = now() + kForwardingInterval;
   if (DeliveryMeter* meter = GetDeliveryMeter()) {
-    if (auto message = meter->SampleLatePaths(now())) session_.BroadcastMessage(*message);
+    if (auto message = meter->SampleLatePaths(now())) session_.SendToLeaders(*message);
   }
   if (const auto capacity = session_.GetUnreportedCapacity(now())) ForwardCapacity(*capacity);
   return next_evidence_time_;

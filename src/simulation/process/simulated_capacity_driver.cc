@@ -122,7 +122,7 @@ void SimulatedCapacityDriver::DeliverDatagram(SimulatedHost& sender, SimulatedHo
 void SimulatedCapacityDriver::ReportPaths(const pb::PathReport& report) {
   pb::NodeMessage message;
   *message.mutable_path_report() = report;
-  session_.BroadcastMessage(std::move(message));
+  session_.SendToLeaders(std::move(message));
 }
 
 }  // namespace wavelength

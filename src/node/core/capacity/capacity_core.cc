@@ -112,9 +112,11 @@ Instant CapacityCore::Flush(Instant now) {
       std::ranges::any_of(links_, [](Link& link) { return link.estimator.is_measuring_drop(); });
   // Before the padding, which would delay it.
   if (ends_slot || (is_measuring_drop && now >= timestamp_time_ + kPaddingInterval)) {
-    timestamp_time_ = now;
-    timestamps_.SendToNextPeer(now);
-    if (ends_slot) timestamps_.SendToEachRegion(now);
+    if (is_measuring_drop || IsTimestampDue(now)) {
+      timestamp_time_ = now;
+      timestamps_.SendToNextPeer(now);
+    }
+    if (ends_slot) timestamps_.SendToRegions(now);
     for (Link& link : links_) SendMinPadding(link, now);
   }
   Instant next_time = slot_end_time_;
@@ -133,6 +135,11 @@ Instant CapacityCore::Flush(Instant now) {
   for (Link& link : links_) next_time = std::min(next_time, SendPadding(link, now));
   flush_time_ = std::max(next_time, now);
   return next_time;
+}
+
+bool CapacityCore::IsTimestampDue(Instant now) const {
+  return now >= timestamp_time_ + kSlotTime * kQuietSlotCount - kSlotTime / 2 ||
+         std::ranges::any_of(links_, &Link::may_have_queue);
 }
 
 void CapacityCore::EndSlot(Instant now) {
@@ -181,6 +188,9 @@ void CapacityCore::ReadSlot(Link& link) {
   const Bytes submitted = consumed_size - std::exchange(link.slot_consumed_size, consumed_size);
   const std::optional<Duration> delay = std::exchange(link.slot_delay, std::nullopt);
   if (delay) link.lasting_delay.AddSlot(*delay);
+  link.last_delay = delay.value_or(link.last_delay);
+  link.may_have_queue =
+      link.last_delay >= kMinQueueDelay || submitted > link.estimator.target() * kSlotTime / 2;
   const int timestamp_count = std::exchange(link.slot_timestamp_count, 0);
   // Bytes count when they are acknowledged. If padding counted sooner than the media that crossed
   // the link with it, a window in which its share grows would exceed the link's rate.

@@ -64,6 +64,9 @@ class CapacityCore {
     Rate media_rate;           // The mean of about the last second.
     std::optional<Duration> slot_delay;
     int slot_timestamp_count = 0;
+    Duration last_delay{};
+    // It had one in its last timestamp, or has just been handed a batch or an offer.
+    bool may_have_queue = false;
     LastingDelay lasting_delay;
     LossSignal loss_signal;
     DelayedTotal delayed_padding;
@@ -79,6 +82,7 @@ class CapacityCore {
     QueueDelayFilter delay_filter;  // Of the commands of its epoch.
   };
 
+  bool IsTimestampDue(Instant now) const;
   void EndSlot(Instant now);
   void MeasureStarvation(Instant now);
   void ReadSlot(Link& link);
