@@ -46,7 +46,8 @@ class CapacityEstimatorTest : public testing::Test {
          .queue_delay = lacks_timestamps_ || is_path_down_ ? std::nullopt : std::optional(delay),
          .timestamp_count = estimator_.is_measuring_drop() ? 4 : 1,
          .withheld_time = withheld_time_,
-         .withheld_fraction = stolen_fraction_,
+         .stolen_fraction = stolen_fraction_,
+         .late_fraction = ToSeconds(withheld_time_) / ToSeconds(kSlotTime),
          .reverse_delay = GetReverseDelay(),
          .has_loss = max_queue_delay_ == 0us && backlog_ > 0_B,
          .lacks_timestamps = lacks_timestamps_});
@@ -239,9 +240,28 @@ TEST_F(CapacityEstimatorTest, OnlyAShortfallBeyondTheWithheldCpuTimeIsADrop) {
 TEST_F(CapacityEstimatorTest, ASeverelyStarvedHostLowersOnlyTheMeasuredRate) {
   StartLoad(kUsableRate, 200_Mbps);
   stolen_fraction_ = 0.6;
+  for (int count = 0; count < 200; ++count) {
+    capacity_ = count % 2 == 0 ? 400_Mbps : 20_Mbps;
+    ASSERT_EQ(RunUntilLimitChanges(140ms), 140ms);
+  }
+  EXPECT_LE(estimator_.measured(), 400_Mbps);
+}
+
+TEST_F(CapacityEstimatorTest, AnEvenRateOnASeverelyStarvedHostIsADropOnceItHasLasted) {
+  StartLoad(kUsableRate, 700_Mbps);
+  stolen_fraction_ = 0.6;
   capacity_ = 250_Mbps;
-  EXPECT_EQ(RunUntilLimitChanges(60s), 60s);
-  EXPECT_LE(estimator_.measured(), capacity_);
+  EXPECT_EQ(RunUntilLimitChanges(2500ms), 2500ms);
+  EXPECT_LT(RunUntilLimitChanges(2s), 2s);
+  EXPECT_NEAR(estimator_.limit() / capacity_, 1, 0.01);
+}
+
+TEST_F(CapacityEstimatorTest, AThreadThatWaitsForACpuStillMeasuresAnEvenDropWithinASecond) {
+  StartLoad(kUsableRate, 900_Mbps);
+  withheld_time_ = kSlotTime * 3 / 5;
+  capacity_ = 600_Mbps;
+  EXPECT_LE(RunUntilLimitChanges(2s), 1s);
+  EXPECT_NEAR(estimator_.limit() / capacity_, 1, 0.01);
 }
 
 TEST_P(DropPhaseTest, ADropOnAMildlyStarvedHostIsMeasuredWithin700Ms) {

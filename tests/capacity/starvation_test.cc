@@ -7,39 +7,37 @@ namespace {
 
 class StarvationMeterTest : public testing::Test {
  protected:
-  void RunFor(Duration duration, double late_fraction, double stolen_fraction) {
+  void RunFor(Duration duration, double fraction) {
     constexpr Duration kInterval = 120ms;
     for (const Instant end_time = now_ + duration; now_ < end_time;) {
       now_ += kInterval;
-      late_time_ += FromSeconds(ToSeconds(kInterval) * late_fraction);
-      stolen_time_ += FromSeconds(ToSeconds(kInterval) * stolen_fraction);
-      meter_.AddSample(late_time_, stolen_time_, now_);
+      stolen_time_ += FromSeconds(ToSeconds(kInterval) * fraction);
+      meter_.AddSample(stolen_time_, now_);
     }
   }
 
   StarvationMeter meter_;
   Instant now_{100s};
-  Duration late_time_{};
   Duration stolen_time_ = 1h;  // Since the host's boot.
 };
 
-TEST_F(StarvationMeterTest, TakesTheGreaterOfLateWakeupsAndStealTime) {
-  RunFor(1s, 0, 0);
+TEST_F(StarvationMeterTest, FollowsARiseWithinHalfASecond) {
+  RunFor(1s, 0);
   EXPECT_EQ(meter_.withheld_fraction(), 0);
-  RunFor(3s, 0.1, 0.3);
+  RunFor(3s, 0.3);
   EXPECT_NEAR(meter_.withheld_fraction(), 0.3, 0.01);
-  RunFor(480ms, 0.7, 0.3);
+  RunFor(480ms, 0.7);
   EXPECT_NEAR(meter_.withheld_fraction(), 0.7, 0.01);
 }
 
 TEST_F(StarvationMeterTest, AShortPauseOfTheStealDoesNotEndAStarvation) {
-  RunFor(3s, 0, 0.6);
-  RunFor(480ms, 0, 0);
+  RunFor(3s, 0.6);
+  RunFor(480ms, 0);
   EXPECT_EQ(ClassifyStarvation(meter_.withheld_fraction()), StarvationLevel::kSevere);
-  RunFor(1600ms, 0, 0);
+  RunFor(1600ms, 0);
   EXPECT_EQ(ClassifyStarvation(meter_.withheld_fraction()), StarvationLevel::kNone);
   EXPECT_EQ(ClassifyStarvation(meter_.FindPeakFraction()), StarvationLevel::kSevere);
-  RunFor(2s, 0, 0);
+  RunFor(2s, 0);
   EXPECT_EQ(meter_.FindPeakFraction(), 0);
 }
 

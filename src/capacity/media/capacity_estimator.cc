@@ -162,7 +162,7 @@ void CapacityEstimator::AddSlot(LinkSlot slot) {
   const SlotHistory::Window window = history_.FindBestWindow(kMinProofTime, trusted_rate);
   proofs_.push_back({window.start_time + kProofLifetime, window.rate});
   confirmation_.AddProof(window.rate, limit_, window.start_time);
-  is_starved_ = ClassifyStarvation(slot.withheld_fraction) == StarvationLevel::kSevere;
+  is_starved_ = ClassifyStarvation(slot.stolen_fraction) == StarvationLevel::kSevere;
   if (test_proof_) {
     // A shared link's count scatters by more than the first test's margin, so a queue fails that.
     const bool is_first_test = kind_ != LinkKind::kNode && !recovery_.has_passed_test();

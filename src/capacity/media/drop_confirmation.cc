@@ -40,11 +40,12 @@ bool IsUrgent(const MeasuredDrop& drop, Rate limit, Rate demand) {
 
 std::optional<Rate> DropConfirmation::AddDrop(const MeasuredDrop& drop, Rate limit, Rate demand,
                                               Instant now) {
-  if (ClassifyStarvation(drop.withheld_fraction) == StarvationLevel::kSevere) {
+  const bool is_severe = ClassifyStarvation(drop.withheld_fraction) == StarvationLevel::kSevere;
+  if (is_severe && !drop.is_even) {
     pending_.reset();
     return std::nullopt;
   }
-  if (!drop.is_disturbed || IsUrgent(drop, limit, demand)) {
+  if (!drop.is_disturbed || (!is_severe && IsUrgent(drop, limit, demand))) {
     pending_.reset();
     return drop.rate;
   }

@@ -7,8 +7,8 @@
 namespace wavelength {
 
 // Postpones a drop that a lack of CPU time may explain, until further measurements have found it
-// for seconds. A severely starved host gets no limit at all. The link's `measured` falls in any
-// case.
+// for seconds. On a severely starved host, each of them must be even. The link's `measured` falls
+// at once in any case.
 class DropConfirmation {
  public:
   // Returns the new limit, if `drop` gives one. `demand` is the peak of the link's reservations.

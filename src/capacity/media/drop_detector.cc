@@ -252,9 +252,13 @@ std::optional<MeasuredDrop> DropDetector::EvaluateMeasurement(Rate limit) {
   const bool has_gaps = fit.counting_error > kMinCountingError;
   // A reverse queue that grows evenly looks like a lower rate until it stops growing.
   const bool is_exact = error <= kMaxRelativeError && !HasReverseDelayChanged(measurement_->slots);
-  const double withheld_fraction = measurement_->slots.back().withheld_fraction;
-  const bool is_disturbed = ClassifyStarvation(withheld_fraction) != StarvationLevel::kNone ||
-                            fit.counting_error > kMaxSteadyCountingError;
+  const bool has_stopped = fit.counting_error > kMaxSteadyCountingError;
+  // A thread that waits for a CPU stops no queue, but not every hypervisor reports its steal time.
+  const LinkSlot& last_slot = measurement_->slots.back();
+  const double withheld_fraction =
+      std::max(last_slot.stolen_fraction, has_stopped ? last_slot.late_fraction : 0);
+  const bool is_disturbed =
+      has_stopped || ClassifyStarvation(withheld_fraction) != StarvationLevel::kNone;
   const bool is_drop =
       !is_refuted &&
       ComputeProvenBusyFraction(measurement_->slots, has_gaps) >= kMinProvenBusyFraction &&
@@ -271,7 +275,8 @@ std::optional<MeasuredDrop> DropDetector::EvaluateMeasurement(Rate limit) {
   if (is_drop || has_loss_) busy_start_time_ = end_time;
   if (!is_drop) return std::nullopt;
   return MeasuredDrop{EstimateRate(measurement.suspicion_slots, measurement.slots, fit, duration),
-                      withheld_fraction, is_disturbed, std::move(measurement.slots)};
+                      withheld_fraction, is_disturbed, fit.counting_error <= kTypicalCountingError,
+                      std::move(measurement.slots)};
 }
 
 bool DropDetector::HasLongBacklog(Rate limit) const {

@@ -13,6 +13,7 @@ struct MeasuredDrop {
   double withheld_fraction = 0;
   // A host has withheld CPU time, or the delivery was as uneven as if one had.
   bool is_disturbed = false;
+  bool is_even = false;  // The delivery was as even as on a host without starvation.
   std::vector<LinkSlot> slots;
 };
 

@@ -98,7 +98,7 @@ void SharedLinkSet::HandleReport(size_t origin, const pb::PathReport& report, In
       const Duration delay(path.queue_delay_us(index));
       slot.paths[{origin, *region}] = {
           Bytes(path.media_bytes(index)), Bytes(path.padding_bytes(index)),
-          delay < 0us ? std::nullopt : std::optional(delay), path.withheld_cpu_percent()};
+          delay < 0us ? std::nullopt : std::optional(delay), path.stolen_cpu_percent()};
     }
   }
 }
@@ -150,10 +150,10 @@ std::optional<Duration> SharedLinkSet::AttributeQueue(Link& link) {
   return has_new_timestamp ? std::optional(delay) : std::nullopt;
 }
 
-double SharedLinkSet::FindMedianWithheldFraction(const Link& link, const PendingSlot& slot) {
+double SharedLinkSet::FindMedianStolenFraction(const Link& link, const PendingSlot& slot) {
   std::vector<uint32_t> percents;
   link.paths.VisitPaths([&](PathIndex path) {
-    if (slot.has_report[path.origin]) percents.push_back(slot.paths[path].withheld_cpu_percent);
+    if (slot.has_report[path.origin]) percents.push_back(slot.paths[path].stolen_cpu_percent);
   });
   if (percents.empty()) return 0;
   const auto median = percents.begin() + (std::ssize(percents) - 1) / 2;
@@ -187,8 +187,7 @@ void SharedLinkSet::EvaluateSlot(const PendingSlot& slot) {
     if (missing_count * kOriginsPerMissingReport > std::ssize(link.paths.origins))
       sum.queue_delay = 0us;
     CapacityEstimator& estimator = link.estimator;
-    if (estimator.is_measuring_drop())
-      sum.withheld_fraction = FindMedianWithheldFraction(link, slot);
+    if (estimator.is_measuring_drop()) sum.stolen_fraction = FindMedianStolenFraction(link, slot);
     estimator.AddSlot(sum);
     link.recent_rate += (sum.delivered / kSlotTime - link.recent_rate) / kRecentSlotCount;
     spdlog::trace(

@@ -52,7 +52,7 @@ class SharedLinkSet {
     Bytes media;
     Bytes padding;
     std::optional<Duration> queue_delay;
-    uint32_t withheld_cpu_percent = 0;
+    uint32_t stolen_cpu_percent = 0;
   };
 
   struct PathQueue {
@@ -73,7 +73,7 @@ class SharedLinkSet {
   bool IsReporting(size_t origin, Instant now) const;
   static bool IsFull(const Link& link);
   void EvaluateSlot(const PendingSlot& slot);
-  static double FindMedianWithheldFraction(const Link& link, const PendingSlot& slot);
+  static double FindMedianStolenFraction(const Link& link, const PendingSlot& slot);
   // Returns the queue of `link`, and counts it as explained for the narrower links.
   std::optional<Duration> AttributeQueue(Link& link);
 

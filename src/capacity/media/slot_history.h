@@ -21,8 +21,10 @@ struct LinkSlot {
   // The part of `duration` in which the node was due to run and did not. A host that withholds CPU
   // time can stop its queues and devices too, so that time shows nothing of the link's rate.
   Duration withheld_time{};
-  // Of the recent time; see StarvationMeter. On a shared link, at the ends of its median path.
-  double withheld_fraction = 0;
+  // Of the recent time; see StarvationMeter. A hypervisor has stolen the first, on a shared link at
+  // the ends of its median path. The second is the lateness of a node's wakeups.
+  double stolen_fraction = 0;
+  double late_fraction = 0;
   // The queue of the opposite direction, in which the acknowledgements of `delivered` may wait.
   std::optional<Duration> reverse_delay;
   // The link seems busy without a queue. Only a node's link has this second signal.

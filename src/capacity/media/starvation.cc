@@ -21,18 +21,17 @@ StarvationLevel ClassifyStarvation(double withheld_fraction) {
   return withheld_fraction >= kMinMildFraction ? StarvationLevel::kMild : StarvationLevel::kNone;
 }
 
-void StarvationMeter::AddSample(Duration late_time, Duration stolen_time, Instant now) {
-  if (samples_.empty()) return samples_.push_back({now, late_time, stolen_time});
+void StarvationMeter::AddSample(Duration withheld_time, Instant now) {
+  if (samples_.empty()) return samples_.push_back({now, withheld_time});
   const auto compute_fraction = [&](Duration window) {
     const auto later =
         std::ranges::upper_bound(samples_, now - window + kSlotTime, {}, &Sample::time);
     const Sample& start = later == samples_.begin() ? *later : *std::prev(later);
-    const Duration withheld_time =
-        std::max(late_time - start.late_time, stolen_time - start.stolen_time);
-    return ToSeconds(withheld_time) / ToSeconds(std::max(now - start.time, window));
+    return ToSeconds(withheld_time - start.withheld_time) /
+           ToSeconds(std::max(now - start.time, window));
   };
   const double fraction = std::max(compute_fraction(kAveragingTime), compute_fraction(kPeakTime));
-  samples_.push_back({now, late_time, stolen_time, std::min(fraction, 1.0)});
+  samples_.push_back({now, withheld_time, std::min(fraction, 1.0)});
   while (samples_.front().time < now - kPeakTime) samples_.pop_front();
 }
 

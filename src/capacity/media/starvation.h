@@ -16,12 +16,11 @@ enum class StarvationLevel {
 
 StarvationLevel ClassifyStarvation(double withheld_fraction);
 
-// Measures the fraction of the time that a node's host withholds. That is the greater of the node's
-// late wakeups and the kernel's steal time, which also shows the CPUs that run the network.
+// Measures the fraction of the time that a host withholds, from a total such as the kernel's steal
+// time or the lateness of a thread's wakeups.
 class StarvationMeter {
  public:
-  // Both times are totals: of the wakeups' lateness, and from the kernel.
-  void AddSample(Duration late_time, Duration stolen_time, Instant now);
+  void AddSample(Duration withheld_time, Instant now);
 
   // Of as long as the measurement of a drop takes, or of the last 2 s if that is more.
   double withheld_fraction() const { return samples_.empty() ? 0 : samples_.back().fraction; }
@@ -31,8 +30,7 @@ class StarvationMeter {
  private:
   struct Sample {
     Instant time;
-    Duration late_time;
-    Duration stolen_time;
+    Duration withheld_time;
     double fraction = 0;
   };
 

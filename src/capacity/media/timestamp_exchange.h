@@ -20,8 +20,8 @@ struct TimestampMessage {
   bool is_reply = false;
   Instant request_arrival_time;  // According to the kernel, so a busy process does not add to it.
   Instant reply_time;
-  Duration ingress_delay{};           // The queue of the replying node's own ingress.
-  uint32_t withheld_cpu_percent = 0;  // Of the replying node's host.
+  Duration ingress_delay{};         // The queue of the replying node's own ingress.
+  uint32_t stolen_cpu_percent = 0;  // Of the replying node's host.
 };
 
 // Chooses the peers to which a node sends timestamps, and derives the queueing delay of each

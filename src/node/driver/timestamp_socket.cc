@@ -27,7 +27,7 @@ struct Datagram {
     boost::endian::little_int64_t request_arrival_time_us = 0;
     boost::endian::little_int64_t reply_time_us = 0;
     boost::endian::little_int64_t ingress_delay_us = 0;
-    boost::endian::little_uint32_t withheld_cpu_percent = 0;
+    boost::endian::little_uint32_t stolen_cpu_percent = 0;
   };
 
   std::string Sign(const Signer& signer) const {
@@ -46,7 +46,7 @@ Datagram EncodeMessage(const TimestampMessage& message, const Signer& signer) {
                      message.request_time.time_since_epoch().count(),
                      message.request_arrival_time.time_since_epoch().count(),
                      message.reply_time.time_since_epoch().count(), message.ingress_delay.count(),
-                     message.withheld_cpu_percent}};
+                     message.stolen_cpu_percent}};
   std::ranges::copy(datagram.Sign(signer), datagram.signature.begin());
   return datagram;
 }
@@ -63,7 +63,7 @@ std::optional<TimestampMessage> DecodeMessage(const Datagram& datagram, const Si
                           Instant(Duration(fields.request_arrival_time_us.value())),
                           Instant(Duration(fields.reply_time_us.value())),
                           Duration(fields.ingress_delay_us.value()),
-                          fields.withheld_cpu_percent};
+                          fields.stolen_cpu_percent};
 }
 
 // The kernel's timestamp is of the wall clock. With this order of the two readings, a preemption

@@ -84,7 +84,7 @@ TimestampMessage CapacityCore::MakeReply(TimestampMessage request, Instant arriv
   request.request_arrival_time = arrival_time;
   request.reply_time = now;
   request.ingress_delay = path_reporter_ ? 0us : links_.back().lasting_delay.GetDelay();
-  request.withheld_cpu_percent = ConvertToPercent(starvation_.withheld_fraction());
+  request.stolen_cpu_percent = ConvertToPercent(steal_meter_.withheld_fraction());
   return request;
 }
 
@@ -167,7 +167,7 @@ void CapacityCore::EndSlot(Instant now) {
   withheld_time_ = 0us;
   if (path_reporter_ && !shards_.empty()) {
     const Link& egress = links_.front();
-    path_reporter_->SetWithheldCpuPercent(ConvertToPercent(starvation_.withheld_fraction()));
+    path_reporter_->SetStolenCpuPercent(ConvertToPercent(steal_meter_.withheld_fraction()));
     path_reporter_->HandleReading(*egress.reading, cycle_origin_, ledger_origins_,
                                   egress.lasting_delay.GetDelay());
   }
@@ -178,7 +178,8 @@ void CapacityCore::MeasureStarvation(Instant now) {
   total_withheld_time_ += withheld_time_;
   if (steal_reading_time_ > now - kStealReadingInterval + kSlotTime / 2) return;
   steal_reading_time_ = now;
-  starvation_.AddSample(total_withheld_time_, effects_.ReadStolenTime(), now);
+  lateness_meter_.AddSample(total_withheld_time_, now);
+  steal_meter_.AddSample(effects_.ReadStolenTime(), now);
 }
 
 void CapacityCore::ReadSlot(Link& link) {
@@ -215,20 +216,21 @@ void CapacityCore::ReadSlot(Link& link) {
                           .queue_delay = is_attributable ? delay : std::nullopt,
                           .timestamp_count = timestamp_count,
                           .withheld_time = std::min(withheld_time_, duration),
-                          .withheld_fraction = starvation_.withheld_fraction(),
+                          .stolen_fraction = steal_meter_.withheld_fraction(),
+                          .late_fraction = lateness_meter_.withheld_fraction(),
                           .reverse_delay = reverse_delay,
                           .has_loss = has_loss && is_attributable,
                           .lacks_timestamps = LacksTimestamps()});
   spdlog::trace(
       "{} slot: time_us {} duration_us {} media {} padding {} submitted {} delay_us {} "
       "target_bps {} measured_bps {} limit_bps {} measuring {:d} timestamps {} lossy {} "
-      "withheld_us {} withheld_fraction {:.2f}",
+      "withheld_us {} stolen_fraction {:.2f}",
       link.direction == LinkDirection::kEgress ? "egress" : "ingress",
       (link.reading->time - cycle_origin_).count(), duration.count(), media.count(),
       padding.count(), submitted.count(), delay.value_or(-1us).count(),
       link.estimator.target().count(), link.estimator.measured().count(),
       link.estimator.limit().count(), link.estimator.is_measuring_drop(), timestamp_count,
-      lossy_size.count(), withheld_time_.count(), starvation_.withheld_fraction());
+      lossy_size.count(), withheld_time_.count(), steal_meter_.withheld_fraction());
 }
 
 Instant CapacityCore::SendPadding(Link& link, Instant now) {
@@ -273,7 +275,8 @@ void CapacityCore::ReportCapacity() {
                                      : *capacity_.mutable_ingress();
     const pb::LinkCapacity former = std::exchange(reported, link.estimator.GetCapacity());
     reported.set_used_bps(link.media_rate.count());
-    reported.set_withheld_cpu_percent(ConvertToPercent(starvation_.FindPeakFraction()));
+    reported.set_withheld_cpu_percent(ConvertToPercent(
+        std::max(lateness_meter_.FindPeakFraction(), steal_meter_.FindPeakFraction())));
     reported.set_lacks_timestamps(LacksTimestamps());
     has_changed |= reported.limit_bps() != former.limit_bps() ||
                    reported.measured_bps() != former.measured_bps();

@@ -104,7 +104,8 @@ class CapacityCore {
   Instant flush_time_ = Instant::max();  // The last result of Flush.
   Duration withheld_time_{};             // In the current slot.
   Duration total_withheld_time_{};
-  StarvationMeter starvation_;
+  StarvationMeter lateness_meter_;
+  StarvationMeter steal_meter_;
   Instant steal_reading_time_ = Instant::min();
   Instant origin_reply_time_ = Instant::min();
   Instant timestamp_time_;  // When the last one was sent.

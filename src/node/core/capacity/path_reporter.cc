@@ -41,7 +41,7 @@ void PathReporter::AddQueueDelay(const std::string& region, Duration delay,
                                  const TimestampMessage& reply) {
   Path& path = paths_[region];
   const Duration ingress_delay = reply.ingress_delay;
-  path.withheld_cpu_percent = reply.withheld_cpu_percent;
+  path.stolen_cpu_percent = reply.stolen_cpu_percent;
   path.is_congested = delay >= kMaxPaddedQueueDelay || ingress_delay >= kMaxPaddedIngressDelay;
   delay = SubtractKnownDelay(delay, ingress_delay);
   path.slot_delay = std::min(delay, path.slot_delay.value_or(delay));
@@ -94,7 +94,7 @@ void PathReporter::AppendSlot(const LinkReading& reading, double fraction, Durat
           path.totals.*field + (totals.*field - path.totals.*field).ScaleBy(fraction);
       return (total - std::exchange(path.reported_totals.*field, total)).count();
     };
-    slots.set_withheld_cpu_percent(std::max(withheld_cpu_percent_, path.withheld_cpu_percent));
+    slots.set_stolen_cpu_percent(std::max(stolen_cpu_percent_, path.stolen_cpu_percent));
     slots.add_media_bytes(take_size(&DeliveredTotals::media));
     slots.add_padding_bytes(take_size(&DeliveredTotals::padding));
     const std::optional<Duration> delay = std::exchange(path.slot_delay, std::nullopt);

@@ -22,7 +22,7 @@ class PathReporter {
   void HandleOffer(uint32_t shard, const pb::PathOffer& offer, Instant now);
   // `delay` is that of a timestamp to a relay of `region`, which has sent `reply`.
   void AddQueueDelay(const std::string& region, Duration delay, const TimestampMessage& reply);
-  void SetWithheldCpuPercent(uint32_t percent) { withheld_cpu_percent_ = percent; }
+  void SetStolenCpuPercent(uint32_t percent) { stolen_cpu_percent_ = percent; }
   // Call with the first reading in each slot. Slots begin at `cycle_origin`.
   void HandleReading(const LinkReading& reading, Instant cycle_origin,
                      const LedgerOrigins& ledger_origins, Duration egress_delay);
@@ -35,8 +35,8 @@ class PathReporter {
     DeliveredTotals totals;           // Of the last reading.
     DeliveredTotals reported_totals;  // At the end of the last reported slot.
     std::optional<Duration> slot_delay;
-    bool is_congested = false;          // According to the last timestamp.
-    uint32_t withheld_cpu_percent = 0;  // Of its relay.
+    bool is_congested = false;        // According to the last timestamp.
+    uint32_t stolen_cpu_percent = 0;  // Of its relay.
     PaddingAccount account;
   };
 
@@ -52,7 +52,7 @@ class PathReporter {
   std::map<std::string, Path> paths_;  // By region.
   std::map<uint32_t, Offer> offers_;   // By shard.
   Instant reading_time_;
-  uint32_t withheld_cpu_percent_ = 0;
+  uint32_t stolen_cpu_percent_ = 0;
   int64_t next_slot_ = 0;
   pb::PathReport report_;
 };
