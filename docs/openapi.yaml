@@ -34,7 +34,7 @@ paths:
                 viewer: {type: [string, integer], maxLength: 256}
                 stock_player: {type: boolean}
                 format: {enum: [ts, hls], default: ts}
-                window_s: {type: number, minimum: 8, default: 28}
+                window_s: {type: number, minimum: 8, default: 10}
                 replaces_stream: {type: string}
                 sequence: {type: integer, minimum: 0}
       responses:
@@ -196,7 +196,7 @@ paths:
         - $ref: "#/components/parameters/id"
         - {name: region, in: query, schema: {type: string}}
         - {name: buffer_bytes, in: query, schema: {type: integer, default: 4194304}}
-        - {name: window_s, in: query, schema: {type: number, minimum: 8, default: 28}}
+        - {name: window_s, in: query, schema: {type: number, minimum: 8, default: 10}}
         - {name: position_s, in: query, schema: {type: number}}
         - {name: max_rate_bps, in: query, schema: {type: integer}}
         - {name: max_wait_s, in: query, schema: {type: number}}

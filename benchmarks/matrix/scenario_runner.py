@@ -19,6 +19,8 @@ def create_parser(name: str, description: str | None) -> argparse.ArgumentParser
     parser.add_argument("--executable", type=Path, default=REPOSITORY / "build/bin/wavelength")
     parser.add_argument("--output", type=Path, default=REPOSITORY / "build" / name)
     parser.add_argument("--network", metavar="PROFILE", help="as in `wavelength bench`")
+    parser.add_argument("--hls-fraction", type=float, metavar="FRACTION",
+                        help="of the viewers: they are segment players")
     return parser
 
 
@@ -53,6 +55,9 @@ def run_scenario(options: argparse.Namespace, scenario_text: str, output_directo
     """
     output_directory.mkdir(parents=True, exist_ok=True)
     scenario_file = output_directory / "scenario.toml"
+    if options.hls_fraction is not None:
+        scenario_text = scenario_text.replace(
+            "[load]\n", "[load]\n" + format_keys(hls_fraction=options.hls_fraction), 1)
     scenario_file.write_text(scenario_text)
     command = ["simulate"] if is_simulated else ["bench", "--output", str(output_directory)]
     if options.network:

@@ -568,6 +568,7 @@ StreamSummary Planner::SummarizeStream(StreamId id) const {
       .cannot_reconnect = stream.cannot_reconnect,
       .is_segmented = stream.segment_window > 0s,
       .is_dash = stream.is_dash,
+      .full_buffer_time = ComputeFullBufferTime(stream),
       .startup_delay = reservation.startup_delay,
       .guard_margin = stream.guard_margin,
       .first_frame_index = stream.first_keyframe.frame_index,

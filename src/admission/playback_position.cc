@@ -53,12 +53,15 @@ Duration EstimateDecodeTime(RenditionLadder ladder, std::span<const StreamSplice
                               source_offset);
 }
 
-// The decode time of the first keyframe at or after position.offset, or the title's duration.
-Duration FindNextKeyframeTime(RenditionLadder ladder, const PlaybackPosition& position) {
+// The greatest clock of a client that lacks the byte at position.offset.
+Duration FindMaxClock(const PlannedStream& stream, const PlaybackPosition& position) {
+  const RenditionLadder ladder = stream.ladder;
   const StreamSplice& splice = FindSplice(position.splices, position.offset);
   const KeyframeTable& keyframes = ladder[splice.rendition].keyframes();
-  return keyframes[keyframes.FindAtOrAfterOffset(position.offset - GetOffsetShift(ladder, splice))]
-      .time;
+  // A segment player can start anywhere in its first segment.
+  const Bytes offset = stream.segment_lead > 0s ? std::max(position.offset, 1_B) : position.offset;
+  return keyframes[keyframes.FindAtOrAfterOffset(offset - GetOffsetShift(ladder, splice))].time +
+         stream.segment_lead;
 }
 
 // Sets the clock of a player that reports only its offset. The clock is stopped if the offset is
@@ -135,8 +138,7 @@ PlaybackPosition ResolvePosition(const PlannedStream& stream, const StreamProgre
   if (progress.clock) {
     position.clock = std::clamp<Duration>(*progress.clock, -1h, stream.ladder[0].duration());
     // A client stalls at the first frame that it lacks, whatever clock it states.
-    if (const Duration max_clock =
-            FindNextKeyframeTime(stream.ladder, position) + stream.segment_lead;
+    if (const Duration max_clock = FindMaxClock(stream, position);
         !progress.is_connected && position.clock > max_clock) {
       position.clock = max_clock;
       is_running = false;

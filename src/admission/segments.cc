@@ -36,14 +36,20 @@ Duration ComputeSegmentLead(RenditionLadder ladder) {
 std::optional<Refusal> CheckSegmentDuration(const PlannedStream& stream) {
   if (stream.segment_window == 0s) return std::nullopt;
   const Duration duration = stream.segment_lead - kPlayerRetryDelay;
-  const Duration limit =
-      std::min(kMaxSegmentDuration, stream.segment_window - kPlayerRetryDelay - kFullGuardTime);
+  // A player with the default window requests one more segment, however long that is.
+  const Duration limit = stream.segment_window >= kDefaultSegmentWindow
+                             ? kMaxSegmentDuration
+                             : stream.segment_window - kPlayerRetryDelay - kFullGuardTime;
   if (duration <= limit) return std::nullopt;
   return Refusal{.reason = RefusalReason::kBufferTooSmall,
                  .detail = fmt::format("the title has keyframes {} s apart, and the limit for HLS "
                                        "with a window_s of {} is {} s",
                                        ToSeconds(duration), ToSeconds(stream.segment_window),
                                        ToSeconds(limit))};
+}
+
+Duration ComputeFullBufferTime(const PlannedStream& stream) {
+  return std::max(stream.segment_window - stream.segment_lead, kFullGuardTime);
 }
 
 Duration ComputeSegmentStartClock(RenditionLadder ladder, Duration segment_lead, Duration time) {
@@ -83,7 +89,8 @@ std::optional<size_t> LimitToSegmentWindow(const PlannedStream& stream, const Re
   if (stream.segment_window == 0s) return index;
   if (!index) index = rendition.FindScheduleIndex(stream.client_buffer_size);
   if (!index) return index;
-  const Duration buffer_duration = std::max(stream.segment_window - stream.segment_lead, 0us);
+  // A schedule's guard time is at most half of its buffer.
+  const Duration buffer_duration = std::max(ComputeFullBufferTime(stream), 2 * kFullGuardTime);
   return std::min(*index,
                   rendition.FindScheduleIndex(rendition.mean_rate() * buffer_duration).value_or(0));
 }

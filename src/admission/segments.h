@@ -15,6 +15,9 @@ Duration ComputeSegmentLead(RenditionLadder ladder);
 // Why the stream's player cannot play segments as long as its title's, if so.
 std::optional<Refusal> CheckSegmentDuration(const PlannedStream& stream);
 
+// How far beyond its stream clock the stream's player holds video once its buffer is full.
+Duration ComputeFullBufferTime(const PlannedStream& stream);
+
 // The stream clock at which a player with an empty buffer starts to play the frame at `time`.
 Duration ComputeSegmentStartClock(RenditionLadder ladder, Duration segment_lead, Duration time);
 

@@ -20,6 +20,7 @@ void MapAdmissionConfig(TomlMapper& table, AdmissionConfig& config) {
   table.MapOptional("max_queue_wait_s", config.max_queue_wait, {0, 3600});
   table.MapOptional("max_queue_length", config.max_queue_length, {0, 1e6});
   table.MapOptional("pause_timeout_s", config.pause_timeout, {1, 86'400});
+  table.MapOptional("segment_pause_timeout_s", config.segment_pause_timeout, {1, 86'400});
   table.MapOptional("max_streams_per_viewer", config.max_streams_per_viewer);
 }
 

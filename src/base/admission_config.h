@@ -51,6 +51,8 @@ struct AdmissionConfig {
   int max_queue_length = 10'000;      // For each shard.
 
   Duration pause_timeout = 30min;  // How long a paused stream keeps its floor.
+  // The same for a segment player, which may have left instead.
+  Duration segment_pause_timeout = 5min;
   // Concurrent streams of one viewer, or of one address without a viewer token. 0 is no limit.
   int max_streams_per_viewer = 16;
 

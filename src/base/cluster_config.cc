@@ -74,7 +74,6 @@ void MapHttpLimits(TomlMapper& table, HttpLimitsConfig& http) {
   table.MapOptional("idle_timeout_s", http.idle_timeout, {0.1, 86'400});
   table.MapOptional("viewer_idle_timeout_s", http.viewer_idle_timeout, {0.1, 86'400});
   MapAddressRanges(table, "trusted_proxies", http.trusted_proxies);
-  table.MapOptional("serves_hls", http.serves_hls);
 }
 
 void MapAudit(TomlMapper& table, AuditConfig& audit) {

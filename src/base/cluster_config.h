@@ -49,9 +49,6 @@ struct HttpLimitsConfig {
   Duration viewer_idle_timeout = 3h;
   // The addresses and CIDR blocks whose X-Forwarded-For states the viewer's address.
   std::vector<std::string> trusted_proxies;
-  // Admits HLS players. It is off because they can stall after a long pause or a short forward
-  // seek. Turn it on to serve phones and standard web players; see journal/segments.md.
-  bool serves_hls = false;
 };
 
 // A controller deletes the oldest archived events once either limit is exceeded.

@@ -57,6 +57,7 @@ AuditedState ExtractState(const pb::StreamRecord& record, Duration time,
     state.last_rendition = splice.rendition();
   }
   state.floor = Rate(reservation.send_floor_bps());
+  state.is_segmented = reservation.request().segment_window_us() > 0;
   state.is_cached = reservation.cache_fill_id() != 0;
   const auto title = titles.find(reservation.request().title_version());
   if (title != titles.end()) state.title = title->second;

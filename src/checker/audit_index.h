@@ -25,6 +25,7 @@ struct AuditedState {
   Rate mean_rate;  // Of the last rendition, or 0 unless the stream is admitted.
   Rate floor;
   bool is_cached = false;
+  bool is_segmented = false;
   bool is_replaced = false;  // It ends the stream for another play of its viewer.
 };
 

@@ -2,9 +2,23 @@
 
 #include <algorithm>
 
+#include "media/position_track.h"
+#include "protocol/segments.h"
+
 namespace wavelength {
 
 using enum ViewerEventKind;
+
+namespace {
+
+// A relay learns how far ahead a player loads the position track only within this playing time,
+// and a new plan takes as long to gain the guard time for a skip that is detected late.
+constexpr Duration kSkipCalibrationTime = 6s;
+// The position track shows a position only to one segment, and a relay ignores 1.2 s of jitter. A
+// shorter skip may be detected only with the track's next request.
+constexpr Duration kMinImmediateSkipDistance = kPositionSegmentDuration + 1200ms;
+
+}  // namespace
 
 SegmentPlayout::SegmentPlayout(Options options, Duration position, Duration request_time)
     : options_(std::move(options)), awaited_start_({kStarted, request_time}) {
@@ -17,17 +31,39 @@ void SegmentPlayout::MoveTo(Duration position) {
       std::upper_bound(times.begin() + 1, times.end() - 1, position) - times.begin() - 1;
   position_ = position;
   next_frame_index_.reset();
+  skip_segment_index_.reset();
+  played_time_ = skip_played_time_ = undetectable_distance_ = 0s;
   unplayed_segments_.clear();
 }
 
-void SegmentPlayout::Seek(Duration position, Duration now) {
+bool SegmentPlayout::Seek(Duration position, Duration now) {
   Advance(now);
-  if (is_finished_) return;
-  RecordDisconnection(now);
-  RecordEvent(kSeekStarted, now);
+  if (is_finished_) return false;
+  const std::vector<Duration>& times = options_.segment_times;
+  position = std::min(position, times.back() - 1ms);
+  const bool is_skip = next_frame_index_ && position >= position_ &&
+                       position < times[next_segment_index_ + !HasLastSegment()];
+  if (!is_skip) RecordDisconnection(now);
+  RecordEvent(kSeekStarted, now, is_skip);
   awaited_start_ = {kSeekCompleted, now};
   is_paused_ = false;
-  MoveTo(position);
+  if (!is_skip) {
+    MoveTo(position);
+    return true;
+  }
+  if (!IsSkipDetectable(position)) undetectable_distance_ += position - position_;
+  skip_played_time_ = played_time_;
+  position_ = position;
+  skip_segment_index_ = next_segment_index_;
+  StartIfBuffered(now);
+  return false;
+}
+
+// These are the limits that docs/hls.md states.
+bool SegmentPlayout::IsSkipDetectable(Duration position) const {
+  const bool is_short = position - position_ < kMinImmediateSkipDistance;
+  return played_time_ - (is_short ? skip_played_time_ : 0s) >= kSkipCalibrationTime &&
+         position + kDefaultSegmentWindow < options_.segment_times.back();
 }
 
 void SegmentPlayout::SetPaused(bool is_paused, Duration now) {
@@ -80,7 +116,10 @@ void SegmentPlayout::CompleteSegment(std::span<const ParsedFrame> frames, Durati
   ++next_segment_index_;
   StartIfBuffered(now);
   // A player with a full buffer awaits nothing from its relay, so no failover time counts.
-  if (!NeedsSegment()) RecordDisconnection(now);
+  if (!NeedsSegment() && !is_finished_) {
+    is_connected_ = false;
+    RecordEvent(kDisconnected, now, *next_frame_index_ - 1, std::string(kReplanDetail));
+  }
 }
 
 void SegmentPlayout::VerifyFrames(std::span<const ParsedFrame> frames, Duration now) {
@@ -102,8 +141,13 @@ void SegmentPlayout::StartIfBuffered(Duration now) {
   if (!awaited_start_ || is_paused_ || position_ >= GetBufferEnd()) return;
   // No server can deliver the next segment within a remainder that is shorter than a request.
   if (!HasLastSegment() && !unplayed_segments_.empty() &&
-      unplayed_segments_.back().start_time < position_)
+      unplayed_segments_.back().start_time < position_ &&
+      skip_segment_index_ != next_segment_index_) {
     return;
+  }
+  while (unplayed_segments_.size() > 1 && unplayed_segments_[1].start_time <= position_) {
+    unplayed_segments_.erase(unplayed_segments_.begin());
+  }
   if (!unplayed_segments_.empty() && unplayed_segments_[0].start_time <= position_) {
     rendition_ = unplayed_segments_[0].rendition;
   }
@@ -113,8 +157,10 @@ void SegmentPlayout::StartIfBuffered(Duration now) {
 
 Duration SegmentPlayout::Advance(Duration now) {
   const Duration elapsed = now - std::exchange(advance_time_, now);
+  if (awaited_start_ && awaited_start_->follows_undetectable_skip) ContinueSkipWait(elapsed, now);
   if (!is_playing()) return Duration::max();
   position_ += elapsed;
+  played_time_ += elapsed;
   while (!unplayed_segments_.empty() && unplayed_segments_[0].start_time <= position_) {
     const BufferedSegment segment = unplayed_segments_[0];
     unplayed_segments_.erase(unplayed_segments_.begin());
@@ -136,11 +182,24 @@ Duration SegmentPlayout::Advance(Duration now) {
   if (HasLastSegment()) {
     is_finished_ = true;
     RecordEvent(kEnded, end_time, 0, "finished");
+  } else if (const bool is_first_wait = skip_segment_index_ == next_segment_index_;
+             !is_suspended_ && (is_first_wait || undetectable_distance_ > 0s)) {
+    RecordEvent(kSeekStarted, end_time, /*value=*/1);
+    awaited_start_ = {kSeekCompleted, end_time, !is_first_wait};
+    if (!is_first_wait) ContinueSkipWait(now - end_time, now);
   } else {
     awaited_start_ = {is_suspended_ ? kResumed : kStallEnded};
     if (!is_suspended_) RecordEvent(kStalled, end_time, next_frame_index_.value_or(0));
   }
   return Duration::max();
+}
+
+void SegmentPlayout::ContinueSkipWait(Duration elapsed, Duration now) {
+  if (is_paused_ || is_finished_ || is_suspended_) return;
+  undetectable_distance_ -= elapsed;
+  if (undetectable_distance_ >= 0s) return;
+  awaited_start_ = {kStallEnded};
+  RecordEvent(kStalled, now + std::exchange(undetectable_distance_, 0s), *next_frame_index_);
 }
 
 bool SegmentPlayout::NeedsSegment() const {

@@ -12,9 +12,13 @@ namespace wavelength {
 // hls.js repeats a failed request after this time.
 inline constexpr Duration kSegmentRetryDelay = 1s;
 
+// How far ahead a viewer's player requests segments: as Shaka Player or as hls.js does.
+inline Duration ChoosePlayerWindow(int64_t viewer) { return viewer % 2 == 0 ? 10s : 30s; }
+
 // The buffer and the playout clock of a generated player that requests segments, modelled on
-// hls.js. It plays only complete segments, and discards its buffer at a seek. It starts on the
-// first segment, or on the second if its position lies inside the first. It verifies their frames,
+// hls.js. It plays only complete segments. It starts on the first segment, or on the second if its
+// position lies inside the first. A seek discards its buffer, unless it is a *skip*: a forward seek
+// into that buffer or the next segment. It verifies the segments' frames,
 // and records its viewer's history from the admission on. Times count from the start of the load.
 // Pure and single-threaded.
 class SegmentPlayout {
@@ -31,7 +35,8 @@ class SegmentPlayout {
   SegmentPlayout(Options options, Duration position, Duration request_time);
 
   // Each of these calls Advance first.
-  void Seek(Duration position, Duration now);
+  // Returns false for a skip, which leaves the present request open.
+  bool Seek(Duration position, Duration now);
   void SetPaused(bool is_paused, Duration now);
   // Records kEnded, or kLost, with `detail`.
   void Finish(ViewerEventKind kind, std::string detail, Duration now);
@@ -48,6 +53,7 @@ class SegmentPlayout {
 
   uint32_t next_segment_index() const { return next_segment_index_; }
   // As of the last Advance.
+  Duration position() const { return position_; }
   bool NeedsSegment() const;
   bool is_playing() const { return !awaited_start_ && !is_paused_ && !is_finished_; }
   bool is_paused() const { return is_paused_; }
@@ -64,6 +70,7 @@ class SegmentPlayout {
   struct AwaitedStart {
     ViewerEventKind kind;
     std::optional<Duration> request_time;
+    bool follows_undetectable_skip = false;
   };
 
   Duration GetBufferEnd() const { return options_.segment_times[next_segment_index_]; }
@@ -71,6 +78,8 @@ class SegmentPlayout {
   void MoveTo(Duration position);
   void VerifyFrames(std::span<const ParsedFrame> frames, Duration now);
   void StartIfBuffered(Duration now);
+  bool IsSkipDetectable(Duration position) const;
+  void ContinueSkipWait(Duration elapsed, Duration now);
   void RecordEvent(ViewerEventKind kind, Duration time, int64_t value = 0, std::string detail = {},
                    Duration latency = {}) const;
 
@@ -81,6 +90,14 @@ class SegmentPlayout {
   Duration position_{};
   Duration advance_time_{};
   std::optional<AwaitedStart> awaited_start_;  // Absent while the clock may run.
+  // The segment that was next at the last skip. No server could have sent it sooner, so a wait for
+  // it counts as a seek.
+  std::optional<uint32_t> skip_segment_index_;
+  Duration played_time_{};       // Since the buffer was last discarded.
+  Duration skip_played_time_{};  // Its value at the last skip.
+  // The distance of the skips that the cluster cannot detect, less the waits that they have caused.
+  // Such waits count as seeks too.
+  Duration undetectable_distance_{};
   int rendition_ = 0;
   std::string relay_;          // Of the present response, or else of the last.
   bool is_connected_ = false;  // kConnected is the last event about relay_.

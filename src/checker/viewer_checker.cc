@@ -124,13 +124,16 @@ class PlayChecker {
     EndWaiting(event.time);
     relay_failure_ = nullptr;
     disconnection_time_.reset();
-    if (event.kind == ViewerEventKind::kSeekStarted) has_new_playback_ = true;
+    if (event.kind == ViewerEventKind::kSeekStarted && event.value == 0) has_new_playback_ = true;
     if (event.kind != ViewerEventKind::kEnded || states_.empty()) return;
     // A stream that is parked for a silent viewer has no reservation either.
     Duration release_time = history_.duration;
     for (auto state = states_.rbegin(); state != states_.rend(); ++state) {
       const bool is_parked = state->state == pb::STREAM_PARKED && state->cause == pb::CAUSE_VANISH;
-      if (state->state != pb::STREAM_ENDED && !is_parked) break;
+      // A segment player that leaves between two requests keeps its floor as if it had paused.
+      const bool is_idle = state->is_segmented &&
+                           (state->state == pb::STREAM_PAUSED || state->state == pb::STREAM_PARKED);
+      if (state->state != pb::STREAM_ENDED && !is_parked && !is_idle) break;
       release_time = state->time;
     }
     // A viewer that vanishes in the queue has no reservation until it is admitted. A rollback

@@ -26,7 +26,7 @@ enum class ViewerEventKind : uint8_t {
   kRenditionChanged,
 
   // Playout stops.
-  kSeekStarted,
+  kSeekStarted,  // `value` is 1 if the viewer keeps its buffer and its connection.
   kPaused,
   kStalled,    // `time` is the missed deadline; `value` is the frame's index.
   kSuspended,  // A controller said so. Once for each suspension, even if frames are still buffered.
@@ -68,7 +68,8 @@ constexpr bool StopsPlayout(ViewerEventKind kind) {
   return kind >= ViewerEventKind::kSeekStarted && kind <= ViewerEventKind::kEnded;
 }
 
-// The detail of a kDisconnected if the client closed a working connection to shorten its startup.
+// The detail of a kDisconnected if the client closed a working connection to shorten its startup,
+// or if a segment player has filled its buffer.
 inline constexpr std::string_view kReplanDetail = "replan";
 
 // The events of one viewer are recorded in the order in which they occurred.

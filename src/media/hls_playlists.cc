@@ -5,6 +5,9 @@
 
 #include <algorithm>
 
+#include "base/number_text.h"
+#include "media/position_track.h"
+
 namespace wavelength {
 namespace {
 
@@ -18,23 +21,38 @@ std::string FormatPlaylistHeader(int version, std::chrono::seconds target_durati
       target_duration.count());
 }
 
+// In a compact playlist, this line is followed by the prefix and the suffix of the segments' URLs,
+// and then by "COUNT SECONDS" for each run of segments with one duration.
+constexpr std::string_view kRunsMarker = "#WAVELENGTH-RUNS\n";
+
+std::string_view TakeLine(std::string_view& text) {
+  const std::string_view line = text.substr(0, text.find('\n'));
+  text.remove_prefix(std::min(line.size() + 1, text.size()));
+  return line;
+}
+
 // `map_tag` is empty for MPEG-TS.
 std::string FormatSegmentList(RenditionLadder ladder, Duration start_time, std::string_view map_tag,
                               std::string_view url_prefix, std::string_view url_suffix) {
   const KeyframeTable& keyframes = ladder[0].keyframes();
-  std::string segments;
+  std::string runs = fmt::format("{}{}\n{}\n", kRunsMarker, url_prefix, url_suffix);
   std::chrono::seconds target_duration = kMinTargetDuration;
-  for (size_t index = 0; index < keyframes.size(); ++index) {
-    const Duration duration = keyframes[index + 1].time - keyframes[index].time;
+  const auto get_duration = [&](size_t index) {
+    return keyframes[index + 1].time - keyframes[index].time;
+  };
+  for (size_t index = 0; index < keyframes.size();) {
+    const size_t first_index = index++;
+    const Duration duration = get_duration(first_index);
+    while (index < keyframes.size() && get_duration(index) == duration) ++index;
     target_duration = std::max(target_duration, std::chrono::ceil<std::chrono::seconds>(duration));
-    fmt::format_to(std::back_inserter(segments), "#EXTINF:{:.6f},\n{}{}{}\n", ToSeconds(duration),
-                   url_prefix, index, url_suffix);
+    fmt::format_to(std::back_inserter(runs), "{} {:.6f}\n", index - first_index,
+                   ToSeconds(duration));
   }
   std::string text = FormatPlaylistHeader(map_tag.empty() ? 3 : 6, target_duration);
   if (start_time > 0s) {
     text += fmt::format("#EXT-X-START:TIME-OFFSET={:.6f}\n", ToSeconds(start_time));
   }
-  return text.append(map_tag) + segments + "#EXT-X-ENDLIST\n";
+  return text.append(map_tag) + runs;
 }
 
 // A quoted string has no escape sequences.
@@ -80,6 +98,15 @@ std::string AppendGroup(const CmafPresentation& presentation, TrackKind kind,
   return labels.empty() ? "" : fmt::format(",{}={}", type, group);
 }
 
+// Adds the position track to the subtitle group of a copy, and sets the variant's `attribute`.
+void AppendPositionTrack(Duration title_duration, std::string_view copy_url, size_t copy_index,
+                         std::string& text, std::string& attribute) {
+  if (title_duration > kMaxPositionTrackDuration) return;
+  const std::string group_id = fmt::format("text-{}", copy_index);
+  text += FormatPositionTrackTag(group_id, copy_url, title_duration);
+  attribute = fmt::format(",SUBTITLES=\"{}\"", group_id);
+}
+
 std::string FormatCodecs(const CmafTracks& tracks) {
   std::vector<std::string> codecs{tracks.FormatVideoCodec()};
   for (size_t index = 0; index < tracks.audio.size(); ++index) {
@@ -92,14 +119,18 @@ std::string FormatCodecs(const CmafTracks& tracks) {
 }  // namespace
 
 std::string FormatMasterPlaylist(RenditionLadder ladder,
-                                 std::span<const std::string> media_playlist_urls) {
+                                 std::span<const std::string> media_playlist_urls,
+                                 bool has_position_track) {
   std::string text = "#EXTM3U\n#EXT-X-INDEPENDENT-SEGMENTS\n";
   const Rate peak_rate = FindPeakSegmentRate(ladder[0]);
-  // Without CLOSED-CAPTIONS, Shaka Player first loads three distant segments, like two seeks.
-  for (const std::string& url : media_playlist_urls) {
+  for (size_t index = 0; index < media_playlist_urls.size(); ++index) {
+    const std::string& url = media_playlist_urls[index];
+    std::string text_group;
+    if (has_position_track) AppendPositionTrack(ladder[0].duration(), url, index, text, text_group);
+    // Without CLOSED-CAPTIONS, Shaka Player first loads three distant segments, like two seeks.
     text += fmt::format(
-        "#EXT-X-STREAM-INF:BANDWIDTH={},AVERAGE-BANDWIDTH={},CLOSED-CAPTIONS=NONE\n{}\n",
-        peak_rate.count(), ladder[0].mean_rate().count(), url);
+        "#EXT-X-STREAM-INF:BANDWIDTH={},AVERAGE-BANDWIDTH={},CLOSED-CAPTIONS=NONE{}\n{}\n",
+        peak_rate.count(), ladder[0].mean_rate().count(), text_group, url);
   }
   return text;
 }
@@ -110,7 +141,8 @@ std::string FormatMediaPlaylist(RenditionLadder ladder, Duration start_time,
 }
 
 std::string FormatCmafMasterPlaylist(const CmafPresentation& presentation,
-                                     std::span<const CmafVariantCopy> copies) {
+                                     std::span<const CmafVariantCopy> copies,
+                                     bool has_position_track) {
   const Rendition& top = presentation.ladder[0];
   const PictureFormat& picture = presentation.tracks.picture;
   const std::string attributes = fmt::format(
@@ -120,9 +152,14 @@ std::string FormatCmafMasterPlaylist(const CmafPresentation& presentation,
       picture.width, picture.height, ComputeFrameRate(top));
   std::string text = "#EXTM3U\n#EXT-X-INDEPENDENT-SEGMENTS\n";
   for (size_t index = 0; index < copies.size(); ++index) {
-    std::string groups = AppendGroup(presentation, TrackKind::kAudio, copies[index], index, text);
-    groups += AppendGroup(presentation, TrackKind::kText, copies[index], index, text);
-    text += fmt::format("#EXT-X-STREAM-INF:{}{}\n{}\n", attributes, groups,
+    const std::string audio_group =
+        AppendGroup(presentation, TrackKind::kAudio, copies[index], index, text);
+    std::string text_group =
+        AppendGroup(presentation, TrackKind::kText, copies[index], index, text);
+    if (has_position_track) {
+      AppendPositionTrack(top.duration(), copies[index].directory_url, index, text, text_group);
+    }
+    text += fmt::format("#EXT-X-STREAM-INF:{}{}{}\n{}\n", attributes, audio_group, text_group,
                         FormatTrackUrl(copies[index], {}));
   }
   return text;
@@ -141,6 +178,26 @@ std::string FormatCmafMediaPlaylist(const CmafPresentation& presentation, CmafTr
                            fmt::format("#EXT-X-MAP:URI=\"{}{}\"\n", stem, kInitSegmentExtension),
                            fmt::format("{}{}", url_prefix, presentation.FormatSegmentPrefix(track)),
                            kCmafSegmentExtension);
+}
+
+std::string ExpandMediaPlaylist(std::string playlist) {
+  // A master playlist has no line that starts with a title's text.
+  const size_t marker_offset = playlist.find('\n' + std::string(kRunsMarker));
+  if (marker_offset == std::string::npos) return playlist;
+  std::string text = playlist.substr(0, marker_offset + 1);
+  std::string_view runs = std::string_view(playlist).substr(text.size() + kRunsMarker.size());
+  const std::string_view url_prefix = TakeLine(runs);
+  const std::string_view url_suffix = TakeLine(runs);
+  for (uint32_t index = 0; !runs.empty();) {
+    const std::string_view run = TakeLine(runs);
+    const std::string_view seconds = run.substr(run.find(' ') + 1);
+    for (uint32_t count = ParseNumber<uint32_t>(run.substr(0, run.find(' '))).value_or(0);
+         count > 0; --count) {
+      fmt::format_to(std::back_inserter(text), "#EXTINF:{},\n{}{}{}\n", seconds, url_prefix,
+                     index++, url_suffix);
+    }
+  }
+  return text + "#EXT-X-ENDLIST\n";
 }
 
 void AddTimestampMap(TsTicks media_time, std::string& subtitles) {

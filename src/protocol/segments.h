@@ -13,8 +13,8 @@
 namespace wavelength {
 
 // How far ahead of its playout position a player requests segments, unless its play states that.
-// hls.js and dash.js request at least this far.
-inline constexpr Duration kDefaultSegmentWindow = 28s;
+// Shaka Player requests this far, and hls.js and dash.js further.
+inline constexpr Duration kDefaultSegmentWindow = 10s;
 // A smaller window does not hold the lead of 2 s segments and a schedule's full guard time.
 inline constexpr Duration kMinSegmentWindow = 8s;
 
@@ -22,8 +22,8 @@ inline constexpr Duration kMinSegmentWindow = 8s;
 // would exceed the least window.
 inline constexpr Duration kMaxSegmentDuration = 10500ms;
 
-// A relay drops a player that has no open request, once the next one is this late. Players that
-// are playing were at most 2.2 s late; see journal/segments.md.
+// A relay ends the lease of a player without an open request, once the next is this late. Players
+// that are playing were at most 2.2 s late; see journal/segments.md.
 inline constexpr Duration kSegmentLeaseTimeout = 4s;
 
 // The route of a segment on any relay, which redirects to the relay that serves the stream.
@@ -31,6 +31,10 @@ inline constexpr std::string_view kSegmentRoute = "/v1/streams/{id}/hls/{segment
 inline constexpr std::string_view kSegmentExtension = ".ts";
 // The same for CMAF. The leader serves the other files of that directory.
 inline constexpr std::string_view kCmafFileRoute = "/v1/streams/{id}/cmaf/{file}";
+// A relay adds this to a request that it passes to the leader, for StreamCall::has_skipped.
+inline constexpr std::string_view kSkipParameter = "has_skipped";
+// The playlist and the segments of the position track, on any relay; see media/position_track.h.
+inline constexpr std::string_view kPositionRoute = "/v1/streams/{id}/position/{file}";
 
 // The query of a relay's media URL with a segment's name. If the relay's plan does not continue
 // with that segment, it redirects to the return URL, followed by that name.

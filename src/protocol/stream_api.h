@@ -91,6 +91,7 @@ struct StreamCall {
   bool seeks_by_offset = false;  // kLocate: its offset may be unrelated to the playback so far.
   // kLocate: the segment that the player requests, instead of a client_position.
   std::optional<uint32_t> segment_index;
+  bool has_skipped = false;  // With segment_index: the player has sought forward in its buffer.
   std::optional<PlaybackReport> report;  // kHeartbeat, kStop.
 };
 

@@ -56,6 +56,7 @@ void MapLoadModel(TomlMapper& table, LoadModel& load) {
   table.MapOptional("vanish_fraction", load.vanish_fraction, kFractionRange);
   table.MapOptional("slow_fraction", load.slow_fraction, kFractionRange);
   table.MapOptional("hls_fraction", load.hls_fraction, kFractionRange);
+  table.MapOptional("hls_skip_fraction", load.hls_skip_fraction, kFractionRange);
   table.MapOptional("pauses_per_hour", load.pauses_per_hour, {0, 36'000});
   table.MapOptional("mean_pause_s", load.mean_pause_time, {.min = 0.001});
   table.MapOptional("seeks_per_hour", load.seeks_per_hour, {0, 36'000});

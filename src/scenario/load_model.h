@@ -54,9 +54,10 @@ struct LoadModel {
   // Of the viewers: they leave after an exponentially distributed time. The others play to the end.
   double early_stop_fraction = 0.5;
   Duration mean_watch_time = 600s;
-  double vanish_fraction = 0.05;  // Of those that leave early: they go silent instead of stopping.
-  double slow_fraction = 0;       // Of the viewers: they read more slowly than they play.
-  double hls_fraction = 0;        // Of the viewers: they request segments, as a browser does.
+  double vanish_fraction = 0.05;   // Of those that leave early: they go silent instead of stopping.
+  double slow_fraction = 0;        // Of the viewers: they read more slowly than they play.
+  double hls_fraction = 0;         // Of the viewers: they request segments, as a browser does.
+  double hls_skip_fraction = 0.5;  // Of their seeks: those that go 0.5 to 15 s forward.
 
   double pauses_per_hour = 2;  // For each viewer.
   Duration mean_pause_time = 20s;

@@ -37,6 +37,7 @@ struct ViewerSession {
   Random random;
   Duration end_time;  // When the viewer leaves, or at the latest finishes the longest title.
   std::optional<ViewerAction> end_action;
+  bool plays_hls = false;
   Duration pause_duration{};  // If `request` is a pause.
 
   bool operator>(const ViewerSession& other) const {
@@ -142,7 +143,7 @@ class RequestGenerator final : public RequestSource {
       end_action =
           random.DrawBernoulli(load_.vanish_fraction) ? ViewerAction::kVanish : ViewerAction::kStop;
     }
-    sessions_.push({play, random, time + watch_time, end_action});
+    sessions_.push({play, random, time + watch_time, end_action, play.plays_hls});
   }
 
   ViewerRequest DrawPlay(Duration time, int64_t viewer, Random& random) const {
@@ -196,8 +197,12 @@ class RequestGenerator final : public RequestSource {
                         ToViewerAction(event.action), event.pause_duration);
       }
     }
-    if (next.action == ViewerAction::kSeek)
+    if (next.action == ViewerAction::kSeek) {
       next.position = random.DrawUniform(0, load_.max_position);
+      if (session.plays_hls && random.DrawBernoulli(load_.hls_skip_fraction)) {
+        next.skip_distance = FromSeconds(random.DrawUniform(0.5, 15));
+      }
+    }
     return next.time < session.end_time || session.end_action;
   }
 

@@ -17,6 +17,9 @@ struct ViewerRequest {
   ViewerAction action = ViewerAction::kPlay;
   double position = 0;  // kPlay and kSeek: a fraction of the title.
 
+  // kSeek of a viewer that plays HLS: if not 0, it seeks this far forward instead.
+  Duration skip_distance{};
+
   // kPlay only.
   uint32_t title_index = 0;   // N of title-N.
   uint32_t region_index = 0;  // N of region-N.

@@ -79,7 +79,6 @@ void MapScenario(TomlMapper& table, Scenario& scenario) {
   table.MapOptional("duration_s", scenario.duration, {.min = 0.1});
   table.MapOptional("byte_scale", scenario.byte_scale, {kMinByteScale, kMaxByteScale});
   scenario.admission.byte_scale = scenario.byte_scale;
-  table.MapOptional("serves_hls", scenario.serves_hls);
   scenario.measurement_window = {scenario.duration / 2, scenario.duration};
   table.MapOptional("measurement_window_s", scenario.measurement_window,
                     {0, ToSeconds(scenario.duration)});

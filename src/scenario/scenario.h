@@ -49,7 +49,6 @@ struct Scenario {
   uint64_t seed = 1;
   Duration duration = 60s;
   double byte_scale = 1;
-  bool serves_hls = false;  // As in HttpLimitsConfig. A load with an hls_fraction implies it.
   ValueInterval<Duration> measurement_window{30s, 60s};
 
   // At most one of these two is set; see OpenRequestSource.

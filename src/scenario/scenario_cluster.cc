@@ -30,8 +30,6 @@ ClusterConfig DescribeScenarioCluster(const Scenario& scenario) {
   ClusterConfig cluster{.byte_scale = scale, .admission = scenario.admission};
   cluster.admission.byte_scale = scale;
   cluster.measure_capacity = scenario.measure_capacity;
-  cluster.http.serves_hls =
-      scenario.serves_hls || (scenario.load && scenario.load->hls_fraction > 0);
   cluster.catalog.replica_count = scenario.catalog.replica_count;
 
   for (int index = 0; index < topology.region_count; ++index) {

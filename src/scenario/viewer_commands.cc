@@ -12,6 +12,12 @@ Duration ComputeRequestPosition(const ViewerRequest& request, Duration title_dur
   return std::min(FromSeconds(request.position * ToSeconds(title_duration)), title_duration - 1ms);
 }
 
+Duration ComputeSeekPosition(const ViewerRequest& seek, Duration title_duration,
+                             Duration playout_position) {
+  return seek.skip_distance > 0s ? playout_position + seek.skip_distance
+                                 : ComputeRequestPosition(seek, title_duration);
+}
+
 StreamCall MakePlayCall(const ViewerRequest& request, Duration title_duration) {
   return {.kind = StreamCallKind::kPlay,
           .title = FormatGeneratedTitleId(request.title_index),

@@ -8,6 +8,9 @@
 namespace wavelength {
 
 Duration ComputeRequestPosition(const ViewerRequest& request, Duration title_duration);
+// The same for a kSeek that may have a skip_distance.
+Duration ComputeSeekPosition(const ViewerRequest& seek, Duration title_duration,
+                             Duration playout_position);
 
 // The history has one stream at a time for each viewer, so the `index`th play that replaces another
 // is recorded under this number.

@@ -43,6 +43,10 @@ class PlanGenerator {
     if (profile == kStarvation) DrawStarvations();
     plan_.model.replacing_seek_fraction = ChooseOption({0.0, 0.0, 0.3});
     if (random_.DrawBernoulli(0.15)) DrawRelease();
+    // A segment player can stall while it tries the failed relays of its playlist.
+    if (!plan_.has_correlated_faults)
+      scenario_.load->hls_fraction = ChooseOption({0.0, 0.0, 0.3, 1.0});
+    scenario_.admission.segment_pause_timeout = 30s;
     return std::move(plan_);
   }
 

@@ -175,18 +175,35 @@ bool IsParkedForReturningViewer(const pb::StreamRecord& record, const Scenario& 
   });
 }
 
+// A segment player that has left between two requests keeps its floor for segment_pause_timeout.
+std::string CheckStreamsAreReleased(const Scenario& scenario, const SimulatedWorld& world,
+                                    bool permits_paused_segment_players) {
+  for (const auto& [id, record] : world.log.streams()) {
+    const pb::Reservation& reservation = record->reservation();
+    const bool is_permitted = permits_paused_segment_players &&
+                              reservation.state() == pb::STREAM_PAUSED &&
+                              reservation.request().segment_window_us() > 0;
+    if (reservation.state() != pb::STREAM_ENDED && reservation.fill_rate_bps() == 0 &&
+        !is_permitted && !IsParkedForReturningViewer(*record, scenario, world)) {
+      return fmt::format("stream {:016x} remains", id);
+    }
+  }
+  return {};
+}
+
 std::string CheckClusterIsEmpty(const Scenario& scenario, SimulatedWorld& world) {
+  std::string remaining =
+      CheckStreamsAreReleased(scenario, world, /*permits_paused_segment_players=*/false);
+  if (!remaining.empty()) return remaining;
   std::vector<const pb::StreamRecord*> fills;
   std::map<uint32_t, size_t> parked_counts;  // By shard.
   for (const auto& [id, record] : world.log.streams()) {
     if (record->reservation().state() == pb::STREAM_ENDED) continue;
     if (IsParkedForReturningViewer(*record, scenario, world)) {
       ++parked_counts[GetShardOfStream(id)];
-      continue;
+    } else {
+      fills.push_back(record);
     }
-    if (record->reservation().fill_rate_bps() == 0)
-      return fmt::format("stream {:016x} remains", id);
-    fills.push_back(record);
   }
   size_t relay_stream_count = 0;
   for (const RelayConfig& config : world.cluster.relays) {
@@ -267,6 +284,16 @@ void CheckRecovery(const Scenario& scenario, SimulatedWorld& world) {
   do {
     RequireWithin(world, world.cluster.admission.default_queue_wait,
                   [&] { return CheckQueueIsEmpty(world); });
+    if (scenario.load && scenario.load->hls_fraction > 0) {
+      for (const bool permits_pause : {true, false}) {
+        const Duration timeout =
+            permits_pause ? kReleaseTimeout
+                          : world.cluster.admission.segment_pause_timeout + kReconnectionTime;
+        RequireWithin(world, timeout, [&] {
+          return has_queued_stream() ? "" : CheckStreamsAreReleased(scenario, world, permits_pause);
+        });
+      }
+    }
     RequireWithin(world, kReleaseTimeout,
                   [&] { return has_queued_stream() ? "" : CheckClusterIsEmpty(scenario, world); });
   } while (has_queued_stream() && world.violations.empty());

@@ -45,11 +45,21 @@ TEST_F(SegmentPlayoutTest, AFullWindowDelaysTheNextRequest) {
   EXPECT_TRUE(playout_.NeedsSegment());
 }
 
+TEST_F(SegmentPlayoutTest, ASkipExcusesOnlyWaitsOfItsOwnDistance) {
+  Deliver(0, 1s);
+  EXPECT_FALSE(playout_.Seek(1500ms, 2s));
+  Deliver(1, 3s);
+  events_.clear();
+  Deliver(2, 7s);
+  EXPECT_THAT(events_, testing::IsSupersetOf({Pair(kSeekStarted, 5000ms), Pair(kStalled, 5500ms),
+                                              Pair(kStallEnded, 7000ms)}));
+}
+
 TEST_F(SegmentPlayoutTest, AWrongSegmentIsAViolation) {
   Deliver(0, 1s);
   Deliver(2, 2s);
   EXPECT_EQ(events_.back().first, kGap);
-  playout_.Seek(6s, 2s);
+  EXPECT_TRUE(playout_.Seek(6s, 2s));
   Deliver(1, 3s);
   EXPECT_THAT(events_, testing::Contains(Pair(kCorrupt, 3s)));
 }

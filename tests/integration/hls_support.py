@@ -28,7 +28,8 @@ script.onload = () => {
   };
   const hls = window.hls = new Hls();
   hls.on(Hls.Events.ERROR, (_, error) => record.errors.push([error.details, error.fatal]));
-  hls.on(Hls.Events.FRAG_LOADED, (_, {frag, networkDetails}) => record.segments.push({
+  hls.on(Hls.Events.FRAG_LOADED, (_, {frag, networkDetails}) => frag.type === 'main' &&
+    record.segments.push({
     index: frag.sn, relay: networkDetails.getResponseHeader('Wavelength-Relay'),
     first_byte_time: (performance.timeOrigin + frag.stats.loading.first) / 1000}));
   hls.loadSource(url);

@@ -1,6 +1,7 @@
 """Unmodified players on /v1/titles/ID/master.m3u8."""
 
 import http.client
+import re
 import subprocess
 import time
 from urllib.parse import urlsplit
@@ -21,7 +22,7 @@ SHORT_DURATION_S = 9
 def cluster(tmp_path_factory):
     directory = tmp_path_factory.mktemp("hls")
     catalog = {"title_count": 1, "duration_s": 120, "mean_rate": "1 Mb/s"}
-    with Cluster(directory / "cluster", {"serves_hls": True, "catalog": catalog}) as shared_cluster:
+    with Cluster(directory / "cluster", {"catalog": catalog}) as shared_cluster:
         run_ingest(shared_cluster, generate_clip(directory / "short.mp4", SHORT_DURATION_S))
         yield shared_cluster
 
@@ -79,14 +80,36 @@ def test_consecutive_segments_share_a_connection_and_a_plan(cluster):
     assert list_causes(cluster, "consecutive").count("seek") <= causes.count("seek") + 1
 
 
-def test_requests_alone_seek_park_and_resume_a_stream(cluster):
+def test_requests_alone_seek_pause_and_resume_a_stream(cluster):
     urls = list_segment_urls(get_master_url(cluster, "title-0", "inferred"))
     for index in (0, 40, 41, 41, 7):
         assert read_first_frame_index(urls[index]) == 60 * index
-    wait_until(lambda: wait_for_reservation(cluster, "inferred")["state"] == "parked")
+    wait_until(lambda: wait_for_reservation(cluster, "inferred")["state"] == "paused")
     assert read_first_frame_index(urls[8]) == 480
     wait_until(lambda: wait_for_reservation(cluster, "inferred")["state"] == "admitted")
     assert list_causes(cluster, "inferred").count("play") == 1
+
+
+def test_cmcd_becomes_a_playback_event(cluster):
+    urls = list_segment_urls(get_master_url(cluster, "title-0", "reporting"))
+    preflight = send_request("OPTIONS", urls[0], headers={
+        "Origin": "http://page.example", "Access-Control-Request-Headers": "cmcd-request"})
+    assert "*" in preflight.headers["Access-Control-Allow-Headers"]
+    assert send_request("GET", urls[0] + "?CMCD=d%3D2000%2Csu").status == 302
+    headers = {"CMCD-Object": "d=2000", "CMCD-Request": "bl=2000", "CMCD-Session": "msd=730"}
+    assert send_request("GET", urls[1], headers=headers).status == 302
+    [event] = wait_until(lambda: list_events(cluster, "reporting", "playback"))
+    assert (event["startup_s"], event["stall_count"]) == (0.73, 0)
+
+
+def test_a_browser_gets_a_position_track(cluster):
+    master_url = get_master_url(cluster, "title-0", "position")
+    master = send_request("GET", master_url, headers={"User-Agent": "Mozilla/5.0"}).body.decode()
+    track_url = re.search(r'FORCED=YES,URI="([^"]+)"', master)[1]
+    urls = list_playlist_urls(track_url)
+    assert send_request("GET", urls[-1]).body == b"WEBVTT\n\n"
+    assert send_request("GET", urls[0].replace("0.vtt", "99999.vtt")).status == 404
+    assert send_request("GET", track_url + "000").status == 400
 
 
 def test_play_call_returns_a_manifest_url_that_a_takedown_ends(cluster):
@@ -124,7 +147,7 @@ def test_invalid_requests_are_refused(cluster):
 @pytest.mark.real_time
 def test_hls_js_plays_through_a_drop_a_relay_kill_and_a_seek(start_cluster, tmp_path, browser):
     cluster = start_cluster(
-        {"serves_hls": True, "catalog": {"title_count": 0}, "topology": {"relay_count": 2}})
+        {"catalog": {"title_count": 0}, "topology": {"relay_count": 2}})
     run_ingest(cluster, generate_clip(tmp_path / "long.mp4", 70))
     start_player(browser, get_master_url(cluster, "long", "a"))
     browser.wait_for_video_time(3)

@@ -33,9 +33,8 @@ def configure_rights(text):
     text = re.sub(r"(?ms)^\[\[region\]\].*?(?=^\[)", "", text)
     regions = iter(REGIONS)
     text = re.sub(r"(?m)^region = .*", lambda _: f'region = "{next(regions)}"', text)
-    text = re.sub(r"(?m)^(shard|serves_hls) = .*\n", "", text)
+    text = re.sub(r"(?m)^shard = .*\n", "", text)
     text = text.replace('name = "controller-2"', 'name = "controller-2"\nshard = 1')
-    text = text.replace("[http]", "[http]\nserves_hls = true")
     return trust_proxy(text) + """
         [[region]]
         name = "north"

@@ -95,6 +95,7 @@ TEST_F(SegmentSessionTest, TheLeaseExpiresWithoutARequest) {
   RunFor(2s);
   ASSERT_THAT(GetReports(pb::REPORT_DISCONNECTED), SizeIs(1));
   EXPECT_TRUE(GetReports(pb::REPORT_DISCONNECTED)[0].has_viewer_timed_out());
+  EXPECT_TRUE(GetReports(pb::REPORT_DISCONNECTED)[0].has_lease_expired());
   EXPECT_EQ(RequestSegment(11).refusal, MediaRefusalReason::kUnplannedSegment);
 }
 

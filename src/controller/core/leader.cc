@@ -249,6 +249,10 @@ void Leader::RunMaintenance() {
   const LedgerTime ledger_time = context_.ledger_time();
   for (const auto& [id, cause, is_parked] : viewers_.CollectExpiredStreams()) {
     if (changes_.IsPending(id)) continue;
+    if (cause == pb::CAUSE_PAUSE) {
+      call_handler_.PauseSegmentPlayer(*context_.state.FindStream(id));
+      continue;
+    }
     changes_.SubmitChange(is_parked ? planner.ParkStream(id, ledger_time, cause)
                                     : planner.EndStream(id, cause, ledger_time));
   }

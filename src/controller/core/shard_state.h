@@ -55,9 +55,11 @@ struct StreamEntry {
   bool is_connected = false;
   bool was_reset_by_relay = false;           // As in the last StreamReport.has_reset_viewer.
   std::optional<pb::ClockMode> unused_plan;  // Of a plan whose viewer has not connected yet.
-  uint32_t located_sequence = 0;             // Of the last kLocate that needed no change.
-  uint32_t answered_sequence = 0;            // Of the last call of any kind that needed no change.
-  uint32_t durable_sequence = 0;             // The highest answered_sequence that is in the log.
+  // Where the next segment starts, if the last report has StreamReport.has_lease_expired.
+  std::optional<Bytes> expired_lease_offset;
+  uint32_t located_sequence = 0;   // Of the last kLocate that needed no change.
+  uint32_t answered_sequence = 0;  // Of the last call of any kind that needed no change.
+  uint32_t durable_sequence = 0;   // The highest answered_sequence that is in the log.
   // The viewer has closed its last connection, or has never had one. Only for a stock player does
   // that end the stream.
   bool has_viewer_left = false;

@@ -1,5 +1,6 @@
 #include "controller/core/viewer_monitor.h"
 
+#include "protocol/segments.h"
 #include "protocol/timing.h"
 
 namespace wavelength {
@@ -143,7 +144,8 @@ void ViewerMonitor::ScheduleCheck(StreamEntry& entry, Instant time) {
 }
 
 Instant ViewerMonitor::GetCheckTime(const StreamEntry& entry) const {
-  return std::min({GetSilenceLogTime(entry), GetVanishTime(entry), GetParkTime(entry)});
+  return std::min(
+      {GetSilenceLogTime(entry), GetVanishTime(entry), GetPauseTime(entry), GetParkTime(entry)});
 }
 
 Instant ViewerMonitor::GetSilenceLogTime(const StreamEntry& entry) const {
@@ -160,6 +162,7 @@ Instant ViewerMonitor::GetVanishTime(const StreamEntry& entry) const {
   if (entry.state == pb::STREAM_QUEUED || (entry.is_connected && entry.state != pb::STREAM_PARKED))
     return Instant::max();
   if (entry.is_cache_fill) return GetSilenceStart(entry);
+  if (IsPausedSegmentPlayer(entry)) return Instant::max();
   const Instant time = std::max(GetSilenceStart(entry), earliest_contact_time_) + kVanishTimeout;
   if (entry.state != pb::STREAM_PARKED) return time;
   const StreamSummary summary = context_.planner.SummarizeStream(entry.id);
@@ -189,10 +192,28 @@ bool ViewerMonitor::ShouldParkAtVanishTime(const StreamEntry& entry) const {
   return !is_stock_player && !is_parked_for_this_silence;
 }
 
+// A player that is only behind its schedule requests its next segment before this time.
+Instant ViewerMonitor::GetPauseTime(const StreamEntry& entry) const {
+  if (entry.state != pb::STREAM_ADMITTED || !entry.expired_lease_offset || entry.unused_plan) {
+    return Instant::max();
+  }
+  return entry.disconnection_time + kSegmentLeaseTimeout;
+}
+
+// Such a player sends nothing, so it cannot be told from one that has left between two requests.
+bool ViewerMonitor::IsPausedSegmentPlayer(const StreamEntry& entry) const {
+  return entry.state == pb::STREAM_PAUSED && !entry.is_connected && !entry.has_viewer_left &&
+         context_.planner.SummarizeStream(entry.id).is_segmented;
+}
+
 Instant ViewerMonitor::GetParkTime(const StreamEntry& entry) const {
   if (entry.state != pb::STREAM_PAUSED) return Instant::max();
+  const AdmissionConfig& config = context_.options.admission;
+  if (IsPausedSegmentPlayer(entry)) {
+    return GetSilenceStart(entry) + std::min(config.pause_timeout, config.segment_pause_timeout);
+  }
   return context_.ledger_origin + context_.planner.SummarizeStream(entry.id).planned_at +
-         context_.options.admission.pause_timeout;
+         config.pause_timeout;
 }
 
 // A relay that only the controller cannot reach may still be serving the viewer. But a client that
@@ -244,7 +265,9 @@ std::vector<ExpiredStream> ViewerMonitor::CollectExpiredStreams() {
     }
     ScheduleCheck(*entry, std::max(GetCheckTime(*entry), now + kRecheckInterval));
     if (MayHaveUnreportedConnection(*entry)) continue;
-    if (vanish_time <= now) {
+    if (GetPauseTime(*entry) <= now) {
+      expired.push_back({id, pb::CAUSE_PAUSE});
+    } else if (vanish_time <= now) {
       expired.push_back({id, entry->is_cache_fill ? pb::CAUSE_CACHE_EVICTION : pb::CAUSE_VANISH,
                          ShouldParkAtVanishTime(*entry)});
     } else if (GetParkTime(*entry) <= now) {

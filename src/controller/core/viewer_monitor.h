@@ -10,8 +10,9 @@ namespace wavelength {
 
 struct ExpiredStream {
   StreamId stream_id = 0;
-  pb::ChangeCause cause = pb::CAUSE_VANISH;  // Or CAUSE_PAUSE_TIMEOUT or CAUSE_CACHE_EVICTION.
-  bool is_parked = false;                    // Otherwise the stream ends.
+  // Or CAUSE_PAUSE_TIMEOUT or CAUSE_CACHE_EVICTION. With CAUSE_PAUSE, the stream is paused.
+  pb::ChangeCause cause = pb::CAUSE_VANISH;
+  bool is_parked = false;  // Otherwise the stream ends.
 };
 
 // Tracks which viewers are connected, and finds the streams whose viewers vanished or paused for
@@ -54,6 +55,8 @@ class ViewerMonitor {
   Instant GetCheckTime(const StreamEntry& entry) const;
   Instant GetSilenceLogTime(const StreamEntry& entry) const;
   Instant GetVanishTime(const StreamEntry& entry) const;
+  Instant GetPauseTime(const StreamEntry& entry) const;
+  bool IsPausedSegmentPlayer(const StreamEntry& entry) const;
   Instant GetParkTime(const StreamEntry& entry) const;
 
   LeaderContext& context_;

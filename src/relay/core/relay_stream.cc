@@ -300,6 +300,7 @@ pb::StreamReport RelayStream::MakeReport(pb::ReportKind kind, Instant now) const
   report.set_has_reset_viewer(viewer_.was_reset());
   report.set_has_viewer_timed_out(viewer_.has_timed_out());
   if (kind == pb::REPORT_NO_VIEWER) return report;
+  report.set_has_lease_expired(viewer_.has_lease_expired());
   report.set_is_clock_running(clock_.is_running());
   report.set_clock_us(clock_.Read(now).count());
   report.set_acknowledged_offset(viewer_.acknowledged_offset().count());

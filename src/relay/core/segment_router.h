@@ -8,32 +8,57 @@
 #include "base/units.h"
 #include "protocol/segments.h"
 #include "protocol/timing.h"
+#include "relay/core/player_monitor.h"
 
 namespace wavelength {
 
 // Where a relay redirects the segment requests of each stream. Only a request for the segment after
-// the previous one has a route. Any other follows a seek or a failure, and needs the leader. Pure
-// and single-threaded.
+// the previous one has a route, unless its player has skipped. Any other follows a seek or a
+// failure, and needs the leader. Pure and single-threaded.
 template <typename Key, typename Route>
 class SegmentRouter {
  public:
   // Counts the request. Without a route, the stream has none until the next SetRoute.
-  std::optional<Route> RouteRequest(const Key& stream, uint32_t segment_index, Instant now) {
+  std::optional<Route> RouteRequest(const Key& stream, uint32_t segment_index, Instant now,
+                                    const std::optional<ClientMediaData>& data = std::nullopt) {
+    using enum PlayerMonitor::Order;
     EraseIdleRoutes(now);
-    const auto entry = entries_.find(stream);
-    if (entry == entries_.end()) return std::nullopt;
-    if (segment_index != entry->second.segment_index + 1) {
-      entries_.erase(entry);
-      return std::nullopt;
-    }
-    entry->second.segment_index = segment_index;
-    entry->second.request_time = now;
-    return entry->second.route;
+    const auto found = entries_.find(stream);
+    if (found == entries_.end()) return std::nullopt;
+    Entry& entry = found->second;
+    const auto previous_index = std::exchange(entry.segment_index, segment_index);
+    PlayerMonitor::Order order = previous_index ? kSeek : kFirst;
+    if (previous_index == segment_index) order = kRepeated;
+    if (previous_index && *previous_index + 1 == segment_index) order = kNext;
+    entry.request_time = now;
+    entry.player.RecordSegmentRequest(order, data, now);
+    if (order != kNext || entry.player.has_skipped()) entry.route.reset();
+    return entry.route;
+  }
+
+  // The leader has answered a request of `stream` for a playlist.
+  PlayerMonitor& AddPlayer(const Key& stream, Instant now) {
+    EraseIdleRoutes(now);
+    Entry& entry = entries_[stream];
+    entry.request_time = now;
+    return entry.player;
   }
 
   // The leader has answered the request for `segment_index` with `route`.
   void SetRoute(const Key& stream, uint32_t segment_index, Route route, Instant now) {
-    entries_.insert_or_assign(stream, Entry{std::move(route), segment_index, now, segment_index});
+    Entry& entry = entries_[stream];
+    entry.route = std::move(route);
+    entry.segment_index = segment_index;
+    entry.first_index = segment_index;
+    entry.last_audio_request.reset();
+    entry.request_time = now;
+    entry.player.ClearSkip();
+  }
+
+  // Null until the leader has answered a request of `stream`. Valid until the next call.
+  PlayerMonitor* FindPlayer(const Key& stream) {
+    const auto entry = entries_.find(stream);
+    return entry == entries_.end() ? nullptr : &entry->second.player;
   }
 
   struct AudioRoute {
@@ -48,9 +73,9 @@ class SegmentRouter {
   AudioRoute RouteAudioRequest(const Key& stream, uint32_t audio_index, uint32_t segment_index,
                                uint32_t max_distance) {
     const auto found = entries_.find(stream);
-    if (found == entries_.end()) return {.is_ahead = true};
+    if (found == entries_.end() || !found->second.route) return {.is_ahead = true};
     Entry& entry = found->second;
-    const int64_t lead = int64_t{segment_index} - entry.segment_index;
+    const int64_t lead = int64_t{segment_index} - *entry.segment_index;
     if (lead > max_distance) return {.is_ahead = true, .has_video = true};
     const std::pair request(audio_index, segment_index);
     if (-lead > max_distance || (segment_index <= entry.first_index && entry.first_index > 0) ||
@@ -68,11 +93,12 @@ class SegmentRouter {
   static constexpr Duration kRouteLifetime = 2 * kMaxSegmentDuration + kVanishTimeout;
 
   struct Entry {
-    Route route;
-    uint32_t segment_index = 0;  // Of the last request.
+    std::optional<Route> route;
+    std::optional<uint32_t> segment_index;  // Of the last request.
     Instant request_time;
     uint32_t first_index = 0;
     std::optional<std::pair<uint32_t, uint32_t>> last_audio_request;  // Its track and segment.
+    PlayerMonitor player;
   };
 
   void EraseIdleRoutes(Instant now) {

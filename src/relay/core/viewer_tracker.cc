@@ -18,7 +18,7 @@ void ViewerTracker::Attach(ViewerConnectionId id, const MediaRequest& request, I
                  now - request.age};
   acknowledged_offset_ = request.offset;
   last_token_generation_ = request.generation;
-  was_reset_ = has_timed_out_ = false;
+  was_reset_ = has_timed_out_ = has_lease_expired_ = false;
 }
 
 void ViewerTracker::MarkTimedOut(Duration silence_time, Instant now) {
@@ -27,7 +27,7 @@ void ViewerTracker::MarkTimedOut(Duration silence_time, Instant now) {
 }
 
 void ViewerTracker::MarkIdle(Instant idle_time) {
-  has_timed_out_ = true;
+  has_timed_out_ = has_lease_expired_ = true;
   connection_->idle_time = idle_time;
 }
 

@@ -30,6 +30,7 @@ class ViewerTracker {
   void MarkReset() { was_reset_ = true; }
   // Whether that connection ended because the viewer's host did not answer, likewise.
   bool has_timed_out() const { return has_timed_out_; }
+  bool has_lease_expired() const { return has_lease_expired_; }  // Likewise, after MarkIdle.
   // As of the last Update; 0 before the first.
   Duration round_trip() const { return connection_ ? connection_->round_trip : 0us; }
   // For how long the viewer's host has owed an acknowledgement, as of the last Update.
@@ -79,6 +80,7 @@ class ViewerTracker {
   uint64_t last_token_generation_ = 0;
   bool was_reset_ = false;
   bool has_timed_out_ = false;
+  bool has_lease_expired_ = false;
 };
 
 }  // namespace wavelength

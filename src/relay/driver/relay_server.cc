@@ -117,9 +117,15 @@ Status RelayServer::StartNode(const std::filesystem::path& data_directory) {
     HttpHandler handler = std::bind_front(&RelayServer::HandleViewerCall, this, std::cref(route));
     if (route.pattern == kSegmentRoute || route.pattern == kCmafFileRoute) {
       handler = std::bind_front(&SegmentRedirector::HandleRequest, segment_redirector_.get());
+    } else if (route.pattern.ends_with("/media.m3u8")) {
+      handler =
+          std::bind_front(&SegmentRedirector::HandlePlaylistRequest, segment_redirector_.get());
     }
     router.AddRoute(std::string(route.method), std::string(route.pattern), std::move(handler));
   }
+  router.AddRoute(
+      "GET", std::string(kPositionRoute),
+      std::bind_front(&SegmentRedirector::HandlePositionRequest, segment_redirector_.get()));
   return node_->Start(std::move(router), std::bind_front(&RelayServer::UpdateMetrics, this),
                       std::bind_front(&RelayServer::HandleCommand, this));
 }

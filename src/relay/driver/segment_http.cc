@@ -2,6 +2,9 @@
 
 #include <fmt/ranges.h>
 
+#include "base/quoted_text.h"
+#include "media/hls_playlists.h"
+#include "media/position_track.h"
 #include "protocol/api_codec.h"
 #include "relay/driver/audio_segment_store.h"
 
@@ -57,15 +60,14 @@ Task<HttpResponse> SegmentRedirector::HandleRequest(ServerRequest& request) {
   const std::string& file = request.path_parameters[1];
   const std::optional<SegmentName> name = SegmentName::Parse(file);
   if (!name) {
+    if (file.ends_with(kPlaylistExtension)) co_return co_await HandlePlaylistRequest(request);
     const bool is_large =
         file.ends_with(kSubtitlesExtension) || file.ends_with(kSubtitleSegmentExtension);
     co_return co_await gateway_.ForwardCall(is_large ? CallClass::kCatalog : CallClass::kPlay,
                                             request);
   }
   if (request.method != "GET") co_return MakeSegmentMethodResponse();
-  const std::string route_key = fmt::format(
-      "{}/{}", fmt::join(territories_->GetValue()->ListTerritories(request.peer_ip), ","),
-      request.path_parameters[0]);
+  const std::string route_key = MakeRouteKey(request);
   std::optional<std::string> media_url;
   if (name->is_audio()) {
     if (!IsFfmpegUserAgent(request.headers.Get("User-Agent"))) {
@@ -74,11 +76,21 @@ Task<HttpResponse> SegmentRedirector::HandleRequest(ServerRequest& request) {
     if (media_url) co_return MakeSegmentRedirect(*media_url, *name);
     co_return co_await ForwardAudioRequest(request);
   }
+  bool has_skipped = false;
+  std::optional<PlaybackReport> report;
+  const std::optional<ClientMediaData> client_data = FindClientMediaData(request);
   {
     const std::lock_guard lock(mutex_);
-    media_url = router_.RouteRequest(route_key, name->index, ReadClock());
+    media_url = router_.RouteRequest(route_key, name->index, ReadClock(), client_data);
+    if (PlayerMonitor* player = router_.FindPlayer(route_key)) {
+      has_skipped = player->has_skipped();
+      report = player->TakeReport();
+    }
   }
+  if (report) SendReport(request, *report);
   if (!media_url) {
+    request.target = request.target.substr(0, request.target.find('?'));
+    if (has_skipped) request.target += fmt::format("?{}=1", kSkipParameter);
     HttpResponse reply = co_await AskLeader(CallClass::kStream, request);
     if (reply.status != 302) co_return reply;
     media_url = reply.headers.Get("Location");
@@ -86,6 +98,51 @@ Task<HttpResponse> SegmentRedirector::HandleRequest(ServerRequest& request) {
     router_.SetRoute(route_key, name->index, *media_url, ReadClock());
   }
   co_return MakeSegmentRedirect(*media_url, *name);
+}
+
+void SegmentRedirector::SendReport(const ServerRequest& request, const PlaybackReport& report) {
+  const StreamCall heartbeat{.kind = StreamCallKind::kHeartbeat, .report = report};
+  gateway_.PostStreamCall(EncodeStreamCall(heartbeat, {.public_id = request.path_parameters[0]}),
+                          request.peer_ip, [](const HttpResponse&) {});
+}
+
+Task<HttpResponse> SegmentRedirector::HandlePlaylistRequest(ServerRequest& request) {
+  const Instant request_time = ReadClock();
+  HttpResponse reply = co_await gateway_.ForwardCall(CallClass::kPlay, request);
+  if (reply.status == 200) {
+    reply.body = ExpandMediaPlaylist(std::move(reply.body));
+    const std::string route_key = MakeRouteKey(request);
+    const std::lock_guard lock(mutex_);
+    router_.AddPlayer(route_key, ReadClock()).RecordPlaylistRequest(request_time);
+  }
+  co_return reply;
+}
+
+Task<HttpResponse> SegmentRedirector::HandlePositionRequest(ServerRequest& request) {
+  const std::string_view name = request.path_parameters[1];
+  if (name == kPositionPlaylistName) {
+    const auto seconds = FindIntegerParameter(request.target, kPositionDurationParameter, 1,
+                                              kMaxPositionTrackDuration / 1s);
+    if (!seconds) co_return MakeErrorResponse(seconds.error());
+    co_return MakeTextResponse(kHlsContentType, FormatPositionPlaylist(1s * seconds->value_or(1)));
+  }
+  const std::optional<uint32_t> index = ParsePositionSegmentName(name);
+  if (!index) {
+    co_return EncodeProblem(
+        {ProblemReason::kUnknownResource, fmt::format("{} is not a segment", QuoteText(name))});
+  }
+  const std::string route_key = MakeRouteKey(request);
+  const std::lock_guard lock(mutex_);
+  if (PlayerMonitor* player = router_.FindPlayer(route_key)) {
+    player->RecordPositionRequest(*index, ReadClock());
+  }
+  co_return MakeTextResponse("text/vtt", kPositionSegmentText);
+}
+
+std::string SegmentRedirector::MakeRouteKey(const ServerRequest& request) const {
+  return fmt::format("{}/{}",
+                     fmt::join(territories_->GetValue()->ListTerritories(request.peer_ip), ","),
+                     request.path_parameters[0]);
 }
 
 Task<std::optional<std::string>> SegmentRedirector::WaitForAudioRoute(const std::string& route_key,

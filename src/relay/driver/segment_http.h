@@ -26,6 +26,10 @@ class SegmentRedirector {
       : gateway_(gateway), territories_(std::move(territories)) {}
 
   Task<HttpResponse> HandleRequest(ServerRequest& request);
+  // Answers a request for a media playlist.
+  Task<HttpResponse> HandlePlaylistRequest(ServerRequest& request);
+  // Answers kPositionRoute.
+  Task<HttpResponse> HandlePositionRequest(ServerRequest& request);
 
   // For an audio request that this relay has received with a media token, and cannot serve.
   Task<HttpResponse> ForwardReturnedRequest(ServerRequest& request, const SegmentName& name,
@@ -35,6 +39,8 @@ class SegmentRedirector {
   int64_t forwarded_audio_count() const { return forwarded_audio_count_; }
 
  private:
+  void SendReport(const ServerRequest& request, const PlaybackReport& report);
+  std::string MakeRouteKey(const ServerRequest& request) const;
   // A player ignores Retry-After, and some skip a segment after an error. So this waits until the
   // stream has a plan, as long as the player does.
   Task<HttpResponse> AskLeader(CallClass call_class, ServerRequest& request);

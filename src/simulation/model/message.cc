@@ -28,7 +28,9 @@ Lines Describe(const StreamCall& call) {
                               "seek", "stop", "locate", "heartbeat"};
   std::string text = fmt::format("{} stream_id: {} sequence: {}", kNames.at(size_t(call.kind)),
                                  call.stream_id, call.sequence);
-  if (const auto& position = call.client_position) {
+  if (call.segment_index) {
+    text += fmt::format(" segment: {}{}", *call.segment_index, call.has_skipped ? " skipped" : "");
+  } else if (const auto& position = call.client_position) {
     text += fmt::format(" offset: {} playout_us: {} is_playing: {}", position->offset.count(),
                         position->playout.value_or(-1us).count(), position->is_playing);
   }
@@ -91,6 +93,10 @@ Lines Describe(const MediaHeaderMessage& header) {
 }
 
 Lines Describe(const ViewerCallMessage& message) {
+  if (message.position_index) {
+    return {fmt::format("position stream_id: {} segment: {}", message.call.stream_id,
+                        *message.position_index)};
+  }
   return {Describe(message.call).front() + (message.requests_media ? " with_media" : "")};
 }
 

@@ -40,6 +40,8 @@ struct RelayHeartbeatMessage {
 struct ViewerCallMessage {
   StreamCall call;
   bool requests_media = false;
+  // Instead of making `call`, it requests this segment of the stream's position track.
+  std::optional<uint32_t> position_index;
 };
 
 // The head of a relay's response to a call, if that response carries the media.

@@ -1,5 +1,7 @@
 #include "simulation/process/segment_player_process.h"
 
+#include "media/position_track.h"
+#include "protocol/segments.h"
 #include "scenario/viewer_commands.h"
 
 namespace wavelength {
@@ -47,9 +49,13 @@ void SegmentPlayerProcess::ApplyRequest(const ViewerRequest& request) {
     playout_->Finish(kEnded, detail, ReadTime());
     if (request.action == ViewerAction::kStop) AbortRequest();
   } else if (request.action == ViewerAction::kSeek) {
-    playout_->Seek(ComputeRequestPosition(request, title().duration()), ReadTime());
+    playout_->Advance(ReadTime());
+    const Duration position =
+        ComputeSeekPosition(request, title().duration(), playout_->position());
+    if (!playout_->Seek(position, ReadTime())) return;
     AbortRequest();
     request_time_ = now();
+    next_position_index_ = 0;
   } else {
     playout_->SetPaused(request.action == ViewerAction::kPause, ReadTime());
   }
@@ -111,7 +117,7 @@ void SegmentPlayerProcess::HandleDecision(const StreamReply& reply) {
   SegmentPlayout::Options options{viewer_,
                                   id,
                                   {},
-                                  play_call().segment_window,
+                                  ChoosePlayerWindow(viewer_),
                                   std::bind_front(&SegmentPlayerProcess::RecordEvent, this)};
   const KeyframeTable& keyframes = title().renditions()[0].keyframes();
   for (size_t index = 0; index <= keyframes.size(); ++index) {
@@ -137,6 +143,32 @@ void SegmentPlayerProcess::RequestSegment() {
   RecordSegmentRequest(world(), ReadTime(), viewer_, redirectors_[0]);
   redirect_socket_ = SendRequest(redirectors_[0], ViewerCallMessage{call}, kFirstByteTimeout,
                                  std::bind_front(&SegmentPlayerProcess::HandleRedirect, this));
+}
+
+Instant SegmentPlayerProcess::LoadPositionTrack() {
+  if (position_socket_ != 0 || playout_->is_finished()) return Instant::max();
+  if (now() < position_retry_time_) return position_retry_time_;
+  const Duration position = playout_->position();
+  const auto present_index = static_cast<uint32_t>(
+      position < kFirstPositionSegmentDuration ? 0 : position / kPositionSegmentDuration);
+  const uint32_t index = std::max(next_position_index_, present_index);
+  const Duration time = kPositionSegmentDuration * index;
+  // Shaka Player cuts the track at the title's end.
+  if (time >= title().duration() && ChoosePlayerWindow(viewer_) == kDefaultSegmentWindow) {
+    return Instant::max();
+  }
+  if (const Duration delay = time - position - ChoosePlayerWindow(viewer_); delay > 0s) {
+    return playout_->is_playing() ? now() + delay : Instant::max();
+  }
+  next_position_index_ = GetPositionSegmentEnd(index) / kPositionSegmentDuration;
+  position_socket_ = SendRequest(
+      redirectors_[0],
+      ViewerCallMessage{{.stream_id = play_call().stream_id}, /*requests_media=*/false, index},
+      kFirstByteTimeout, [this](const SimulatedMessage* response) {
+        position_socket_ = 0;
+        if (response == nullptr) position_retry_time_ = now() + kSegmentRetryDelay;
+      });
+  return Instant::max();
 }
 
 void SegmentPlayerProcess::HandleRedirect(const SimulatedMessage* response) {
@@ -205,6 +237,7 @@ Instant SegmentPlayerProcess::Flush() {
   if (world().IsInMeasurementWindow()) world().played_size += played_size;
   Instant time =
       playout_time == Duration::max() ? Instant::max() : now() + (playout_time - ReadTime());
+  time = std::min(time, LoadPositionTrack());
   if (media_socket_ != 0 && now() >= silence_deadline_) HandleFailure();
   if (media_socket_ != 0) return std::min(time, silence_deadline_);
   if (redirect_socket_ != 0 || !playout_->NeedsSegment()) return time;

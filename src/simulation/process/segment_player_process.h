@@ -27,6 +27,8 @@ class SegmentPlayerProcess final : public ViewerProcess {
   bool AwaitsReply(const StreamCall& call) const;
   void HandleDecision(const StreamReply& reply);
   void RequestSegment();
+  // Requests the track's next segment if that is due, or returns when it will be.
+  Instant LoadPositionTrack();
   void HandleRedirect(const SimulatedMessage* response);
   void AbortRequest();
   // The next request follows after `delay`.
@@ -42,6 +44,9 @@ class SegmentPlayerProcess final : public ViewerProcess {
   std::map<std::string, SocketId> call_sockets_;  // By controller.
   SocketId redirect_socket_ = 0;
   SocketId media_socket_ = 0;
+  SocketId position_socket_ = 0;
+  uint32_t next_position_index_ = 0;
+  Instant position_retry_time_ = Instant::min();
   std::string relay_;
   bool has_idle_connection_ = false;  // To relay_.
   std::optional<FrameWalker> walker_;

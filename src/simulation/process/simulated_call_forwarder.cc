@@ -86,11 +86,20 @@ void SimulatedCallForwarder::HandleLeaderCommand(const std::string& controller_n
 }
 
 void SimulatedCallForwarder::AddCall(SocketId socket, ViewerCallMessage message) {
+  if (message.position_index) {
+    // The request for a playlist, which is not simulated, has added the player.
+    segment_router_.AddPlayer(message.call.stream_id, now())
+        .RecordPositionRequest(*message.position_index, now());
+    Send(socket, StreamReply());
+    return Close(socket);
+  }
   if (const auto index = message.call.segment_index) {
     if (auto route = segment_router_.RouteRequest(message.call.stream_id, *index, now())) {
       Send(socket, *std::move(route));
       return Close(socket);
     }
+    const PlayerMonitor* player = segment_router_.FindPlayer(message.call.stream_id);
+    message.call.has_skipped = player && player->has_skipped();
   }
   message.call.asked_relay = host().name();
   message.call.round_trip = world().topology.profile().access_round_trip;

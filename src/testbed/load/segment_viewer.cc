@@ -65,8 +65,9 @@ void SegmentViewer::ApplyRequest(const ViewerRequest& request) {
     if (playout_) playout_->Finish(kEnded, "stop", ReadTime());
     AbortRequest();
   } else if (playout_ && request.action == ViewerAction::kSeek) {
-    playout_->Seek(ComputeRequestPosition(request, title_.duration), ReadTime());
-    AbortRequest();
+    playout_->Advance(ReadTime());
+    const Duration position = ComputeSeekPosition(request, title_.duration, playout_->position());
+    if (playout_->Seek(position, ReadTime())) AbortRequest();
   } else if (playout_) {
     playout_->SetPaused(request.action == ViewerAction::kPause, ReadTime());
   }
@@ -154,7 +155,7 @@ Task<bool> SegmentViewer::OpenStream() {
     population_.history.AppendEvent(event);
   };
   playout_.emplace(SegmentPlayout::Options{play_.viewer, decision.stream_id, std::move(times),
-                                           call.segment_window, record_event},
+                                           ChoosePlayerWindow(play_.viewer), record_event},
                    call.position, play_.time);
   co_return true;
 }

@@ -35,6 +35,8 @@ class CallHandler {
   // Submits a change that takes a stream out of the queue, and answers its long polls.
   void SubmitQueueDecision(const StreamChange& change);
   void RunTimers();
+  // Pauses a stream that has an expired_lease_offset and no pending change.
+  void PauseSegmentPlayer(const StreamEntry& entry);
 
  private:
   // Does nothing if the call was answered.

@@ -3,7 +3,7 @@
 #include "admission/reservation_codec.h"
 #include "admission/segments.h"
 #include "controller/core/calls/call_handler.h"
-#include "controller/core/calls/locate_policy.h"
+#include "protocol/timing.h"
 
 namespace wavelength {
 namespace {
@@ -35,7 +35,44 @@ bool CanKeepClock(const LeaderContext& context, const StreamProgress& planned, B
          offset <= context.planner.EstimateProgress(planned.stream_id, horizon).sent_offset;
 }
 
+// Whether the viewer of an unused plan for a start connects within the tolerance of its
+// reservation. If it is later, the relay asks for a new plan.
+bool CanUseStartPlan(const LeaderContext& context, const StreamEntry& entry,
+                     const StreamCall& call) {
+  if (entry.state != pb::STREAM_ADMITTED || entry.unused_plan != pb::CLOCK_STARTS_ON_CONNECT ||
+      context.nodes[*entry.relay].reachability != NodeAvailability::kUp) {
+    return false;
+  }
+  const StreamSummary summary = context.planner.SummarizeStream(entry.id);
+  const Duration connect_time = (kHandshakeRoundTripCount + 2) * call.round_trip;
+  return summary.start_offset == 0_B &&
+         context.ledger_time() - summary.planned_at + connect_time <= kStartTolerance;
+}
+
+void SetOffsets(StreamProgress& progress, Bytes offset) {
+  progress.acknowledged_offset = progress.sent_offset = progress.fetched_offset = offset;
+}
+
+// The progress of a player that has no byte yet, and is to start at `clock` in segment `index`.
+StreamProgress MakeStartProgress(StreamId id, const StreamSummary& summary, uint32_t index,
+                                 Duration clock) {
+  const StreamSplice start{0_B, static_cast<uint32_t>(summary.rendition), index};
+  return {.stream_id = id,
+          .clock = clock,
+          .is_clock_running = false,
+          .splices = {EncodeSplice(summary.title->title->renditions(), start)}};
+}
+
 }  // namespace
+
+void CallHandler::PauseSegmentPlayer(const StreamEntry& entry) {
+  const LedgerTime now = context_.ledger_time();
+  StreamProgress progress = context_.planner.EstimateProgress(entry.id, now);
+  SetOffsets(progress, *entry.expired_lease_offset);
+  progress.clock.reset();
+  progress.is_clock_running = false;
+  changes_.SubmitChange(context_.planner.PauseStream(progress, now));
+}
 
 void CallHandler::ExecuteSegmentLocate(CallId id, const StreamCall& call, StreamEntry& entry) {
   Planner& planner = context_.planner;
@@ -52,39 +89,37 @@ void CallHandler::ExecuteSegmentLocate(CallId id, const StreamCall& call, Stream
   splices.reserve(progress.splices.size());
   for (const pb::Splice& splice : progress.splices) splices.push_back(DecodeSplice(ladder, splice));
   const std::optional<Bytes> offset = FindSegmentOffset(ladder, splices, index);
-  if (offset == 0_B &&
-      CanOmitLocate(context_, entry,
-                    {.kind = StreamCallKind::kGet, .round_trip = call.round_trip})) {
-    return ReplyWithoutChange(id);
-  }
+  if (offset == 0_B && CanUseStartPlan(context_, entry, call)) return ReplyWithoutChange(id);
 
   const Duration time = ladder[0].keyframes()[index].time;
   const std::optional<NodeIndex> failed_relay = FindUnusableRelay(context_, entry, call, offset);
   const bool is_interrupted = failed_relay || entry.unused_plan == pb::CLOCK_RUNNING;
-  // The player discards an incomplete segment, so the outcome of an earlier switch is irrelevant.
-  ChangeDetails details{
-      .live_splices = SpliceList(), .resolves_switches = true, .is_reconnect = true};
-  if (is_interrupted && offset && CanKeepClock(context_, progress, *offset, time)) {
-    progress.acknowledged_offset = progress.sent_offset = progress.fetched_offset = *offset;
+  const bool keeps_buffer = offset && !call.has_skipped;
+  if (keeps_buffer && entry.state == pb::STREAM_ADMITTED && offset == entry.expired_lease_offset) {
+    // The player is behind the schedule because its buffer is full.
+    SetOffsets(progress, *offset);
+    progress.clock = time - summary.full_buffer_time;
+  } else if (keeps_buffer && is_interrupted && CanKeepClock(context_, progress, *offset, time)) {
+    SetOffsets(progress, *offset);
+  } else if (offset == 0_B && entry.unused_plan == pb::CLOCK_STARTS_ON_CONNECT) {
+    // The player is only late for a plan that states its position.
+    const Duration clock =
+        *planner.EstimateProgress(entry.id, summary.planned_at + summary.startup_delay).clock;
+    progress = MakeStartProgress(entry.id, summary, index, clock);
   } else if (failed_relay) {
-    const StreamSplice start{0_B, static_cast<uint32_t>(summary.rendition), index};
-    progress = {.stream_id = entry.id,
-                .clock = ComputeSegmentStartClock(ladder, ComputeSegmentLead(ladder), time),
-                .is_clock_running = false,
-                .splices = {EncodeSplice(ladder, start)}};
+    progress =
+        MakeStartProgress(entry.id, summary, index,
+                          ComputeSegmentStartClock(ladder, ComputeSegmentLead(ladder), time));
   } else {
     // A plan for an empty buffer is safe for a player that holds video too. A seek's target may be
-    // the segment's end, unless the player is only late for a plan that states its position.
-    Duration position = ladder[0].keyframes()[index + 1].time - 1us;
-    if (offset == 0_B && entry.unused_plan == pb::CLOCK_STARTS_ON_CONNECT) {
-      const auto start =
-          planner.EstimateProgress(entry.id, summary.planned_at + summary.startup_delay);
-      position = std::clamp(*start.clock - ComputeSegmentLead(ladder), time, position);
-    }
+    // the segment's end.
+    const Duration position = ladder[0].keyframes()[index + 1].time - 1us;
     return HandleOutcome(id, planner.SeekStream(entry.id, position, now),
                          {.live_splices = SpliceList(), .resolves_switches = true});
   }
-  HandleOutcome(id, planner.ContinueStream(progress, failed_relay, now), std::move(details));
+  // The player discards an incomplete segment, so the outcome of an earlier switch is irrelevant.
+  HandleOutcome(id, planner.ContinueStream(progress, failed_relay, now),
+                {.live_splices = SpliceList(), .resolves_switches = true, .is_reconnect = true});
 }
 
 }  // namespace wavelength

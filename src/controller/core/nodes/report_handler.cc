@@ -129,6 +129,9 @@ void ReportHandler::UpdateConnection(StreamEntry& entry, const pb::StreamReport&
   const bool is_current = report.generation() >= entry.revision.min_token_generation;
   const bool is_connected = is_current && (report.is_connected() || entry.is_cache_fill);
   entry.was_reset_by_relay = is_current && report.has_reset_viewer();
+  entry.expired_lease_offset.reset();
+  if (is_current && report.has_lease_expired())
+    entry.expired_lease_offset = Bytes(report.sent_offset());
   if (is_connected && !entry.is_connected) viewers_.RecordConnection(entry);
   if (is_current && report.has_disconnected_us())
     entry.has_viewer_left = HasViewerLeft(context_, report);

@@ -90,10 +90,12 @@ class HlsRoutes {
       co_return EncodeProblem({ProblemReason::kUnknownResource,
                                "a segment is served by the relay that its playlist names"});
     }
-    const StreamCall call{.kind = StreamCallKind::kLocate,
-                          .stream_id = *id,
-                          .client_position = ClientPosition{.is_playing = false},
-                          .segment_index = name->index};
+    const StreamCall call{
+        .kind = StreamCallKind::kLocate,
+        .stream_id = *id,
+        .client_position = ClientPosition{.is_playing = false},
+        .segment_index = name->index,
+        .has_skipped = FindQueryParameter(request.target, kSkipParameter).has_value()};
     const HttpHandler execute = [&](ServerRequest& routed) { return ExecuteLocate(routed, call); };
     HttpResponse response =
         co_await context_.shard_router.RouteToLeader(GetShardOfStream(*id), request, execute);
@@ -167,6 +169,9 @@ class HlsRoutes {
     } else {
       response = co_await MakeTrackFile(request, readable, file == StreamFile::kCmafFile);
     }
+    if (response && !request.relay && response->headers.Get("Content-Type") == kHlsContentType) {
+      response->body = ExpandMediaPlaylist(std::move(response->body));
+    }
     if (response) response->headers.Add(kTitleVersionHeader, FormatHexWord(stream.title_version));
     co_return ToResponse(std::move(response));
   }
@@ -189,10 +194,14 @@ class HlsRoutes {
       ts_playlist_urls.push_back(copies.back().directory_url + "media.m3u8" + copies.back().query);
       if (!UsesRedundantVariants(request)) break;
     }
+    // Other players would list it as a stream, or load all of it at once.
+    const bool has_position_track = UsesRedundantVariants(request);
     co_return MakeTextResponse(
-        kHlsContentType,
-        tracks ? FormatCmafMasterPlaylist(MakePresentation(*stream.placed, *tracks), copies)
-               : FormatMasterPlaylist(stream.placed->title->renditions(), ts_playlist_urls));
+        kHlsContentType, tracks
+                             ? FormatCmafMasterPlaylist(MakePresentation(*stream.placed, *tracks),
+                                                        copies, has_position_track)
+                             : FormatMasterPlaylist(stream.placed->title->renditions(),
+                                                    ts_playlist_urls, has_position_track));
   }
 
   Task<Result<HttpResponse>> MakeDashManifest(const ReadableStream& stream) const {

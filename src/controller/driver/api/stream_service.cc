@@ -43,9 +43,6 @@ void StreamService::DescribeRoute(ServerRequest& request, StreamCall& call) cons
 }
 
 Status StreamService::PreparePlay(ServerRequest& request, StreamCall& call) const {
-  if (call.segment_window > 0s && !context_.config.http.serves_hls) {
-    return MakeError(ErrorCode::kNotFound, "HLS is off; http.serves_hls turns it on");
-  }
   if (call.buffer_size == 0_B) {
     call.buffer_size = kStockPlayerBufferSize.ScaleBy(context_.config.byte_scale);
   }

@@ -1,0 +1,53 @@
+#include "media/position_track.h"
+
+#include <fmt/format.h>
+
+#include <utility>
+
+#include "base/number_text.h"
+
+namespace wavelength {
+namespace {
+
+constexpr std::string_view kPositionSegmentExtension = ".vtt";
+
+// The track continues after the title's end for longer than any player's window, which is at most
+// 600 s in hls.js. So the requests do not stop before the playout does.
+constexpr Duration kTrackExtension = 640s;
+
+}  // namespace
+
+std::string FormatPositionTrackTag(std::string_view group_id, std::string_view media_playlist_url,
+                                   Duration title_duration) {
+  const std::string_view stream_url = media_playlist_url.substr(
+      0, media_playlist_url.rfind('/', media_playlist_url.rfind('/') - 1));
+  return fmt::format(
+      "#EXT-X-MEDIA:TYPE=SUBTITLES,GROUP-ID=\"{}\",NAME=\"None\",LANGUAGE=\"und\",DEFAULT=YES,"
+      "AUTOSELECT=YES,FORCED=YES,URI=\"{}/position/{}?{}={}\"\n",
+      group_id, stream_url, kPositionPlaylistName, kPositionDurationParameter,
+      std::chrono::ceil<std::chrono::seconds>(title_duration).count());
+}
+
+std::string FormatPositionPlaylist(Duration title_duration) {
+  std::string text =
+      fmt::format("#EXTM3U\n#EXT-X-VERSION:3\n#EXT-X-PLAYLIST-TYPE:VOD\n#EXT-X-TARGETDURATION:{}\n",
+                  kFirstPositionSegmentDuration / 1s);
+  for (Duration time{}; time < title_duration + kTrackExtension;) {
+    const auto index = static_cast<uint32_t>(time / kPositionSegmentDuration);
+    const Duration start_time = std::exchange(time, GetPositionSegmentEnd(index));
+    fmt::format_to(std::back_inserter(text), "#EXTINF:{},\n{}{}\n", (time - start_time) / 1s, index,
+                   kPositionSegmentExtension);
+  }
+  return text + "#EXT-X-ENDLIST\n";
+}
+
+std::optional<uint32_t> ParsePositionSegmentName(std::string_view name) {
+  if (!name.ends_with(kPositionSegmentExtension)) return std::nullopt;
+  name.remove_suffix(kPositionSegmentExtension.size());
+  const std::optional<uint32_t> index = ParseNumber<uint32_t>(name);
+  return index <= (kMaxPositionTrackDuration + kTrackExtension) / kPositionSegmentDuration
+             ? index
+             : std::nullopt;
+}
+
+}  // namespace wavelength
