@@ -58,7 +58,7 @@ class ModeledShard final : public ControllerEffects {
     core_ = std::make_unique<ControllerCore>(options_, titles_, *this, now);
     const Duration start_time = ReadCpuTime();
     for (const auto& batch : log_) {
-      core_->HandleReadResult(LogPage{.batches = {batch}, .has_more = true}, now);
+      core_->HandleReadResult(LogPage{.batches = {batch}, .has_more = batch != log_.back()}, now);
     }
     const Duration replay_time = ReadCpuTime() - start_time;
     for (size_t index = 0; index < nodes.size(); ++index) {

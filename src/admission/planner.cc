@@ -454,7 +454,7 @@ std::vector<StreamChange> Planner::RunMaintenance(LedgerTime now, size_t batch_s
   components_->AdvanceTo(now);
   std::vector<StreamChange> changes;
   components_->replanner.ClearIdleLinks(changes);
-  components_->path_repair.RepairPaths(batch_size / 2, changes);
+  components_->path_repair.RepairPaths(batch_size / 4, changes);
   // A new leader must rank the cohorts before it evicts the copies that have no user.
   components_->window_policy.MaintainWindows(changes);
   components_->cache_policy.MaintainFills(changes);

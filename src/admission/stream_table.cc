@@ -176,7 +176,9 @@ void StreamTable::SetSharedLink(SharedLinkIndex index, LinkScope scope) {
       ClaimList claims = ledger_.ListClaims(stream->reservation);
       const auto is_elsewhere = [&](const Claim& claim) { return claim.resource != &link; };
       claims.erase(std::remove_if(claims.begin(), claims.end(), is_elsewhere), claims.end());
-      if (!claims.empty()) ledger_.AddClaims(claims, *stream, &GetLoad(*stream), sign);
+      if (claims.empty()) continue;
+      ledger_.AddClaims(claims, *stream,
+                        ledger_.CanQueueUpdate(claims) ? nullptr : &GetLoad(*stream), sign);
     }
   };
   add_claims(-1);

@@ -12,17 +12,30 @@ constexpr Duration kAmpleGuardTime = kFailoverGuardTime;
 // The relay's steps tolerate an estimate of this multiple of the guard time.
 constexpr double kMaxEstimateRatio = 4.0 / 3;
 
+// Removes the points before the last one whose `field` is at most `value`. The search is linear,
+// because that point is among the first few.
+template <typename Value>
+PolylineView SkipPoints(PolylineView polyline, Value SchedulePoint::* field, Value value) {
+  while (polyline.size() > 1 && polyline[1].*field <= value) polyline = polyline.subspan(1);
+  return polyline;
+}
+
+PolylineView GetFirstSegment(PolylineView polyline) {
+  return polyline.first(std::min<size_t>(polyline.size(), 2));
+}
+
 // The least guard time of an entry's bytes that the relay would overestimate, or kAmpleGuardTime.
 Duration FindOverestimatedGuardTime(PolylineView decoded, PolylineView schedule, Bytes guard_size) {
   Duration min_guard_time = kAmpleGuardTime;
   for (const auto [decode_time, offset] : decoded) {
     if (offset <= schedule.front().offset) continue;
-    const Duration send_time = FindLastTimeAtOffset(schedule, offset - 1_B);
+    const PolylineView rest = SkipPoints(schedule, &SchedulePoint::offset, offset - 1_B);
+    const Duration send_time = FindLastTimeAtOffset(GetFirstSegment(rest), offset - 1_B);
     const Duration guard_time = std::max(decode_time - send_time, kMinGuardTime);
-    const Duration max_estimate = FromSeconds(ToSeconds(guard_time) * kMaxEstimateRatio);
-    if (EvaluatePolyline(schedule, send_time + max_estimate) < offset + guard_size) {
-      min_guard_time = std::min(min_guard_time, guard_time);
-    }
+    if (guard_time >= min_guard_time) continue;
+    const Duration end_time = send_time + FromSeconds(ToSeconds(guard_time) * kMaxEstimateRatio);
+    const PolylineView segment = GetFirstSegment(SkipPoints(rest, &SchedulePoint::time, end_time));
+    if (EvaluatePolyline(segment, end_time) < offset + guard_size) min_guard_time = guard_time;
   }
   // Rounding lets adjacent entries merge.
   return min_guard_time - min_guard_time % kMinGuardTime;
@@ -47,6 +60,7 @@ std::vector<BusyScene> FindBusyScenes(const KeyframeTable& keyframes, Bytes offs
     // Only the limit of half a buffer shortens a schedule's guard time.
     if (from.offset - keyframes[played_entry].offset < guard_size) continue;
 
+    schedule = SkipPoints(schedule, &SchedulePoint::offset, begin_offset - 1_B);
     decoded.clear();
     keyframes.AppendMaxDecodedBytes({entry, entry, entry + 1, Duration::max(), offset_shift},
                                     decoded);

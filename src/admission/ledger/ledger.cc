@@ -23,6 +23,10 @@ constexpr Duration kRestrictionDuration = 100ms;
 // The rest is for the error of the new estimate, and for the frames before each stream's switch.
 constexpr double kMaxFloorFractionAfterDrop = 0.9;
 
+bool IsNearlyFull(const Claim& claim) {
+  return claim.resource->GetBounds().peak_demand > claim.resource->GetNearlyFullLoad();
+}
+
 // A link whose limit rises transmits its backlog sooner in proportion, unless it reports a queue.
 void ShortenBacklog(ResourceBudget& budget, LoadUnits former_limit, LedgerTime now) {
   if (now >= budget.backlogged_until || budget.limit <= former_limit) return;
@@ -176,24 +180,22 @@ ClaimList Ledger::ListClaims(const Reservation& reservation) {
 }
 
 bool Ledger::CanQueueUpdate(const ClaimList& claims) const {
-  return updater_.has_worker() && std::ranges::all_of(claims, [](const Claim& claim) {
-           return claim.is_backup() ||
-                  claim.resource->GetBounds().peak_demand <= claim.resource->GetNearlyFullLoad();
-         });
+  return updater_.has_worker() && std::ranges::none_of(claims, IsNearlyFull);
 }
 
 void Ledger::AddClaims(const ClaimList& claims, const PlannedStream& stream, const StreamLoad* load,
                        int sign, const ClaimList& kept_claims) {
-  ClaimList changed_claims;
-  std::ranges::copy_if(claims, std::back_inserter(changed_claims), [&](const Claim& claim) {
-    return std::ranges::count(kept_claims, claim) == 0;
-  });
-  if (load != nullptr) {
-    updater_.ApplyUpdate(changed_claims, *load, sign);
-  } else if (!changed_claims.empty()) {
-    updater_.QueueUpdate(changed_claims, stream, sign);
-  }
   if (claims.empty()) return;
+  // Decisions read the series of a nearly full resource, so they would wait for the worker.
+  ClaimList applied_claims;
+  ClaimList queued_claims;
+  for (const Claim& claim : claims) {
+    if (std::ranges::count(kept_claims, claim) > 0) continue;
+    const bool is_queued = load == nullptr || (updater_.has_worker() && !IsNearlyFull(claim));
+    (is_queued ? queued_claims : applied_claims).push_back(claim);
+  }
+  if (load != nullptr) updater_.ApplyUpdate(applied_claims, *load, sign);
+  if (!queued_claims.empty()) updater_.QueueUpdate(queued_claims, stream, sign);
   const LoadUnits unreserved_floor =
       scale_.ConvertLoad(stream.GetUnreservedFloor(stream.reservation).count());
   for (const Claim& claim : claims) {

@@ -122,6 +122,17 @@ class LedgerResource {
     return load_;
   }
 
+  // The blocks of the reserved load, for a heuristic. While there are queued updates, it may be a
+  // copy from earlier in the present slot, so that it seldom waits for them.
+  const BlockLoad& GetRecentPeaks() {
+    if (!updater_.has_worker()) return GetLoad().reserved().peaks;
+    const int64_t slot = updater_.now() / kSlotDuration;
+    if (std::exchange(recent_peaks_slot_, slot) != slot || queued_count_ == 0) {
+      recent_peaks_ = GetLoad().reserved().peaks;
+    }
+    return recent_peaks_;
+  }
+
   // Its `floor` is what floor_limit bounds: the sum of the floors at their means, or at their
   // common peak if that is higher.
   LoadBounds GetBounds() {
@@ -207,6 +218,8 @@ class LedgerResource {
   LoadUnits queued_peak_ = 0;                // The sum of the peaks that the queued updates add.
   LoadBounds bounds_;                        // Before those updates.
   std::optional<LedgerTime> bounds_expiry_;  // Empty if load_ may have changed since bounds_.
+  BlockLoad recent_peaks_;
+  int64_t recent_peaks_slot_ = -1;
   alignas(kCacheLineSize) ResourceLedger load_;
 };
 

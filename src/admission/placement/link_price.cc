@@ -20,7 +20,7 @@ std::optional<LinkPrice> LinkPrice::Create(Ledger& ledger, ResourceId link) {
   LedgerResource& resource = ledger.GetResource(link);
   const LoadUnits limit = std::max(resource.budget.limit, 1);
   if (resource.FindHeadroom() > kMaxPricedHeadroomFraction * limit) return std::nullopt;
-  return LinkPrice(resource.GetLoad().reserved().peaks, limit, ledger.now());
+  return LinkPrice(resource.GetRecentPeaks(), limit, ledger.now());
 }
 
 LinkPrice::LinkPrice(const BlockLoad& load, LoadUnits limit, LedgerTime now)

@@ -23,6 +23,8 @@ constexpr size_t kMaxBatchSize = 512;
 // A larger round outlasts kMaxOvercommitmentDuration. Its moves would exceed what the other links
 // can prove meanwhile, and the leader would check each of them again until it is aborted.
 constexpr size_t kMaxTimelyRoundSize = 8 * kMaxReplanBatchSize;
+// One call starts no further round once it has ranked this many streams, which takes about 15 ms.
+constexpr int64_t kMaxRankedCount = 16'000;
 // If batches are slow, for example because relays are distant, they then grow to
 // kMaxReplanBatchSize.
 constexpr Duration kMaxRoundDuration = 600ms;
@@ -64,6 +66,7 @@ void Renegotiator::SelectStreams(size_t max_count, std::vector<StreamId>& ids) {
   const LedgerTime now = ledger_.now();
   std::vector<Round*> rounds;
   size_t total_size = 0;
+  int64_t ranked_count = 0;
   for (LedgerResource* resource : ledger_.links()) {
     const ResourceId link = resource->id;
     const bool is_down = !link.is_shared_link() &&
@@ -81,7 +84,9 @@ void Renegotiator::SelectStreams(size_t max_count, std::vector<StreamId>& ids) {
         overcommitments_.try_emplace(link, Overcommitment{now}).first->second;
     if (limit < std::exchange(overcommitment.limit, limit)) overcommitment.drop_time = now;
     Round& round = overcommitment.round;
-    if (round.remaining_ids.empty() && now >= round.start_time + kRoundInterval) {
+    if (round.remaining_ids.empty() && now >= round.start_time + kRoundInterval &&
+        ranked_count < kMaxRankedCount) {
+      ranked_count += resource->stream_count;
       round = StartRound(link, overcommitment);
     }
     round.batch_size = ChooseBatchSize(round);

@@ -15,7 +15,7 @@ class BatchSizer {
   static constexpr size_t kMinSize = 128;
   // A play takes three turns from its plan to its reply. If that exceeds half of kStartTolerance,
   // its client needs a second plan, which loads the leader further.
-  static constexpr Duration kTargetDuration = 50ms;
+  static constexpr Duration kTargetDuration = 25ms;
 
   // The core waits for `round_trip` between two batches, so a shorter batch would leave it idle.
   void BeginBatch(size_t stream_count, Duration round_trip, Instant now) {
@@ -42,7 +42,7 @@ class BatchSizer {
     Instant start_time;
   };
 
-  size_t size_ = kMaxReplanBatchSize;
+  size_t size_ = 2 * kMinSize;  // A new leader has cold caches, and thousands of waiting calls.
   std::optional<Batch> batch_;
 };
 

@@ -55,6 +55,7 @@ std::span<const std::shared_ptr<const pb::LogBatch>> Follower::HandleReadResult(
   // A full page takes longer than the store's round trip.
   if (!page->has_more) read_time_.AddSample(now - request_time_);
 
+  is_catching_up_ = page->has_more && !has_reached_log_end_;
   size_t count = 0;
   while (count < page->batches.size() && ConsumeBatch(page->batches[count], is_new, now)) {
     ++count;
@@ -70,7 +71,7 @@ std::span<const std::shared_ptr<const pb::LogBatch>> Follower::HandleReadResult(
       }
     }
   }
-  UpdateUnloadedVersions(now);
+  if (!is_catching_up_) UpdateUnloadedVersions(now);
   return std::span(page->batches).first(count);
 }
 
@@ -88,7 +89,7 @@ bool Follower::ConsumeBatch(const std::shared_ptr<const pb::LogBatch>& batch, bo
     awaits_snapshot_ = true;
   }
   if (!awaits_snapshot_ || batch->starts_snapshot()) {
-    state_->ReplayBatch(*batch);
+    state_->ReplayBatch(*batch, /*defers_streams=*/is_catching_up_);
     awaits_snapshot_ = false;
   }
   if (batch->epoch() != epoch()) leader_loss_times_.clear();
@@ -127,10 +128,10 @@ Duration Follower::GetMaxLedgerTimeLag() const {
 
 void Follower::UpdateUnloadedVersions(Instant now) {
   state_->RestoreLoadedStreams(replayed_time());
-  const auto& versions = state_->unloaded_streams().ids_by_version();
+  const auto& versions = state_->unloaded_streams().counts_by_version();
   std::erase_if(unloaded_since_,
                 [&](const auto& entry) { return !versions.contains(entry.first); });
-  for (const auto& [version, ids] : versions) unloaded_since_.try_emplace(version, now);
+  for (const auto& [version, count] : versions) unloaded_since_.try_emplace(version, now);
 }
 
 std::optional<uint64_t> Follower::FindAwaitedVersion(Instant now) const {

@@ -70,7 +70,8 @@ class Follower {
   std::optional<Instant> min_ledger_origin_;  // A recent lower bound of the leader's origin.
   std::optional<LogEnd> log_end_;             // From which the next such bound follows.
 
-  Status read_status_;  // Why the last read did not advance the replay.
+  Status read_status_;           // Why the last read did not advance the replay.
+  bool is_catching_up_ = false;  // Further pages precede the first end of the log.
   bool has_reached_log_end_ = false;
   bool has_followed_leader_ = false;
   std::map<uint64_t, Instant> unloaded_since_;  // By the title version that streams lack.

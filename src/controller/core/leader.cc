@@ -147,9 +147,13 @@ void Leader::HandleEvents(CallId id, const pb::LogBatch& events, Instant now) {
 
 void Leader::HandleHello(ConnectionId connection, const pb::NodeHello& hello, Instant now) {
   AdvanceClock(now);
+  // A takeover greets every node, and resolving the links' members for each would take 50 ms.
+  const std::optional<NodeIndex> known_node = context_.nodes.FindNode(hello.name());
+  const bool has_same_region =
+      known_node && context_.nodes[*known_node].record.hello().region() == hello.region();
   sessions_.Open(connection, hello);
   const NodeIndex node = *sessions_.FindNode(connection);
-  state_->shared_links().UpdateMembers(context_.ledger_time());
+  if (!has_same_region) state_->shared_links().UpdateMembers(context_.ledger_time());
   context_.nodes.SetConnectTime(node, context_.now);
   viewers_.DisconnectRelay(node);
   quarantine_.ResetNode(node);

@@ -78,6 +78,7 @@ void Replanner::FinishRound(const Requests& requests, std::vector<ReportedProgre
   is_round_running_ = false;
   is_round_due_ = answers.size() >= BatchSizer::kMinSize / 2;
   Requests unserved = requests;
+  Duration round_trip{};
   std::vector<StreamProgress> streams;
   boost::unordered_flat_map<StreamId, std::pair<size_t, const Request*>> index_and_request;
   for (ReportedProgress& answer : answers) {
@@ -101,14 +102,14 @@ void Replanner::FinishRound(const Requests& requests, std::vector<ReportedProgre
       answer.progress = context_.planner.EstimateProgress(id, context_.ledger_time());
       answer.progress.is_unknown_to_relay = answer.relay_generation == 0;
     }
+    // The mean includes this leader's own delays, and would lengthen its batches further.
+    const NodeEntry& relay = context_.nodes[*context_.state.FindStream(id)->relay];
+    round_trip = std::max(round_trip, relay.round_trip.min_round_trip());
     index_and_request[id] = {streams.size(), request};
     streams.push_back(std::move(answer.progress));
   }
 
-  if (!streams.empty()) {
-    context_.batch_sizer.BeginBatch(streams.size(), streams.front().control_timing.round_trip,
-                                    context_.now);
-  }
+  context_.batch_sizer.BeginBatch(streams.size(), round_trip, context_.now);
   for (const StreamChange& change :
        context_.planner.ReplanStreams(streams, context_.ledger_time())) {
     const auto found = index_and_request.find(change.stream_id);

@@ -1,5 +1,7 @@
 #include "controller/core/shard_state.h"
 
+#include <boost/unordered/unordered_flat_set.hpp>
+
 #include "base/check.h"
 #include "base/prefetch.h"
 
@@ -54,7 +56,7 @@ ShardState::ShardState(const ControllerOptions& options, const TitleRegistry& ti
   }
 }
 
-void ShardState::ReplayBatch(const pb::LogBatch& batch) {
+void ShardState::ReplayBatch(const pb::LogBatch& batch, bool defers_streams) {
   replayed_entry_count_ += 1 + batch.records_size();
   if (batch.snapshot_start_sequence() != 0) replayed_entry_count_ = 0;
   const LedgerTime now(batch.ledger_time_us());
@@ -62,7 +64,7 @@ void ShardState::ReplayBatch(const pb::LogBatch& batch) {
   ended_streams_.EraseExpired(now);
   for (const pb::LogRecord& record : batch.records()) {
     if (record.has_stream()) {
-      ReplayStream(record.stream(), now);
+      ReplayStream(record.stream(), now, defers_streams);
     } else if (record.has_switch_applied()) {
       ReplaySwitch(record.switch_applied());
     } else if (record.has_silence()) {
@@ -81,13 +83,21 @@ void ShardState::ReplayBatch(const pb::LogBatch& batch) {
 }
 
 void ShardState::RestoreLoadedStreams(LedgerTime now) {
-  std::vector<StreamId> loaded_ids;
-  for (const auto& [version, ids] : unloaded_streams_.ids_by_version()) {
-    if (titles_.FindByVersion(version)) loaded_ids.insert(loaded_ids.end(), ids.begin(), ids.end());
+  boost::unordered_flat_set<uint64_t> versions;
+  for (const auto& [version, count] : unloaded_streams_.counts_by_version()) {
+    if (titles_.FindByVersion(version)) versions.insert(version);
   }
-  for (const StreamId id : loaded_ids) {
-    const pb::StreamRecord record = *unloaded_streams_.FindRecord(id);
-    ReplayStream(record, now);
+  if (versions.empty()) return;
+  std::vector<std::tuple<NodeIndex, uint64_t, StreamId>> order;
+  for (const auto& [id, record] : unloaded_streams_.records()) {
+    const uint64_t version = record.reservation().request().title_version();
+    if (versions.contains(version))
+      order.emplace_back(record.reservation().path().relay(), version, id);
+  }
+  // The load series of a relay stay in the processor's cache while its streams are added.
+  std::ranges::sort(order);
+  for (const auto& [relay, version, id] : order) {
+    ReplayStream(*unloaded_streams_.TakeRecord(id), now);
   }
 }
 
@@ -128,12 +138,13 @@ void ShardState::ReplayNode(const pb::NodeRecord& record, LedgerTime now) {
   if (!has_same_region) shared_links_.UpdateMembers(now);
 }
 
-void ShardState::ReplayStream(const pb::StreamRecord& record, LedgerTime now) {
+void ShardState::ReplayStream(const pb::StreamRecord& record, LedgerTime now, bool is_deferred) {
   const StreamId id = record.stream_id();
   const bool is_ended = record.reservation().state() == pb::STREAM_ENDED;
-  std::shared_ptr<const PlacedTitle> title = is_ended ? nullptr : FindTitle(record);
   StreamEntry* entry = FindStream(id);
-  unloaded_streams_.EraseStream(id);
+  if (is_deferred && !entry && !is_ended) return unloaded_streams_.PutRecord(record);
+  std::shared_ptr<const PlacedTitle> title = is_ended ? nullptr : FindTitle(record);
+  unloaded_streams_.TakeRecord(id);
   if (!title) {
     if (is_ended) {
       takedowns_.RecordEnd(id, record.cause(), now);

@@ -89,7 +89,9 @@ class ShardState {
   ShardState& operator=(const ShardState&) = delete;
 
   // A stream whose title version is not loaded enters unloaded_streams() instead of streams().
-  void ReplayBatch(const pb::LogBatch& batch);
+  // If `defers_streams`, so does every new one. Most records of a long log are superseded, and only
+  // a stream's last one then costs the planner any time.
+  void ReplayBatch(const pb::LogBatch& batch, bool defers_streams = false);
   // Moves the streams whose versions have been loaded since from the first to the second.
   void RestoreLoadedStreams(LedgerTime now);
   // The replayed batches and records after the last complete snapshot.
@@ -140,7 +142,7 @@ class ShardState {
   void UpdateFallbackRegions();
   void ApplyCap(const pb::OperatorRecord& command, LedgerTime now);
   void ReplayNode(const pb::NodeRecord& record, LedgerTime now);
-  void ReplayStream(const pb::StreamRecord& record, LedgerTime now);
+  void ReplayStream(const pb::StreamRecord& record, LedgerTime now, bool is_deferred = false);
   void ReplaySwitch(const pb::StreamGeneration& applied);
   void ReplaySilence(const pb::SilenceRecord& silence);
   // Null if neither the registry nor the planner has the version of `record`.

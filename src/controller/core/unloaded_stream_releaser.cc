@@ -31,7 +31,7 @@ void UnloadedStreamReleaser::EndStream(const pb::StreamRecord& record) {
     }
   }
   context_.state.takedowns().RecordEnd(id, stream.cause(), context_.ledger_time());
-  log_.Append(std::move(end), [this, id] { context_.state.unloaded_streams().EraseStream(id); });
+  log_.Append(std::move(end), [this, id] { context_.state.unloaded_streams().TakeRecord(id); });
 }
 
 void UnloadedStreamReleaser::RunTimers() {

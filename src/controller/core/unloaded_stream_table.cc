@@ -3,22 +3,27 @@
 namespace wavelength {
 
 void UnloadedStreamTable::PutRecord(const pb::StreamRecord& record) {
-  EraseStream(record.stream_id());
-  records_[record.stream_id()] = record;
-  ids_by_version_[record.reservation().request().title_version()].insert(record.stream_id());
+  const auto [entry, is_new] = records_.try_emplace(record.stream_id());
+  if (!is_new) CountRecord(entry->second, -1);
+  entry->second = record;
+  CountRecord(record, 1);
 }
 
-void UnloadedStreamTable::EraseStream(StreamId id) {
+std::optional<pb::StreamRecord> UnloadedStreamTable::TakeRecord(StreamId id) {
   const auto entry = records_.extract(id);
-  if (!entry) return;
-  const auto ids = ids_by_version_.find(entry.mapped().reservation().request().title_version());
-  ids->second.erase(id);
-  if (ids->second.empty()) ids_by_version_.erase(ids);
+  if (!entry) return std::nullopt;
+  CountRecord(entry.mapped(), -1);
+  return std::move(entry.mapped());
 }
 
 pb::StreamRecord* UnloadedStreamTable::FindRecord(StreamId id) {
   const auto entry = records_.find(id);
   return entry == records_.end() ? nullptr : &entry->second;
+}
+
+void UnloadedStreamTable::CountRecord(const pb::StreamRecord& record, int sign) {
+  const uint64_t version = record.reservation().request().title_version();
+  if ((counts_by_version_[version] += sign) == 0) counts_by_version_.erase(version);
 }
 
 }  // namespace wavelength

@@ -12,17 +12,19 @@ struct QueueLimits {
   size_t max_taken_count;   // Bounds the time between two flushes of the core.
 };
 
-// By CorePriority. Under overload the queue of plays is served least, and so fills first.
+// By CorePriority. Under overload the queue of plays is served least, and so fills first. A turn
+// takes all node messages, which are cheap: acknowledgements behind a backlog would make healthy
+// nodes unreachable.
 constexpr std::array<QueueLimits, 4> kLimits{{
     {16, Duration::max(), 16},
-    {100'000, Duration::max(), 4096},
+    {100'000, Duration::max(), 100'000},
     {100'000, 2s, 64},
     {4096, 100ms, 16},
 }};
 
 constexpr Duration kMaxInputDelay = 1s;
 // As long as a batch of background changes; see BatchSizer.
-constexpr Duration kMaxCallTimePerTurn = 50ms;
+constexpr Duration kMaxCallTimePerTurn = 25ms;
 
 }  // namespace
 

@@ -21,6 +21,7 @@ constexpr Duration kMaxCallQueueTime = 1500ms;
 constexpr size_t kJobsPerPrefetch = 32;
 constexpr Duration kFirstReplayWarningDelay = 2s;
 constexpr Duration kReplayWarningInterval = 10s;
+constexpr Duration kMinLoggedReplayTime = 1s;
 constexpr std::string_view kOverloadMessage = "the controller is overloaded";
 
 StreamReply MakeOverloadReply() {
@@ -223,6 +224,11 @@ void CoreRunner::UpdateReplayStatus() {
   const Instant now = ReadClock();
   Status status = core_.CheckReplay(now);
   nodes_.SetLeaderEpoch(status ? core_.GetLeaderEpoch() : 0);
+  if (!status && !replay_start_time_) replay_start_time_ = now;
+  if (const auto start_time = status ? std::exchange(replay_start_time_, {}) : std::nullopt;
+      start_time && now - *start_time >= kMinLoggedReplayTime) {
+    spdlog::info("Reached the end of the log after {:.1f} s", ToSeconds(now - *start_time));
+  }
   if (status) status = core_.CheckConnectivity(now);
   if (status) {
     next_replay_warning_time_ = Instant::max();

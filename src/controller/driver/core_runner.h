@@ -94,7 +94,8 @@ class CoreRunner final : ControllerEffects {
   CallId last_call_id_ = 0;
   boost::unordered_flat_map<CallId, std::shared_ptr<PendingCall>> pending_calls_;
   TurnOutput output_;
-  std::string command_suffix_;  // From fence_, at the start of the turn.
+  std::string command_suffix_;                // From fence_, at the start of the turn.
+  std::optional<Instant> replay_start_time_;  // While the replay is not at the end of the log.
   Instant next_replay_warning_time_ = Instant::max();
 
   EventLoop output_loop_{"output"};  // Delivers output_ and runs the requests to the store.

@@ -17,7 +17,7 @@ size_t RunBatches(BatchSizer& sizer, Duration time_per_stream, Duration round_tr
 
 TEST(BatchSizerTest, FollowsTheSpeedOfTheHost) {
   BatchSizer sizer;
-  EXPECT_EQ(RunBatches(sizer, 200us), 250);
+  EXPECT_EQ(RunBatches(sizer, 100us), 250);
   EXPECT_EQ(RunBatches(sizer, 10ms), BatchSizer::kMinSize);
   EXPECT_EQ(RunBatches(sizer, 10us), kMaxReplanBatchSize);
 }
@@ -29,6 +29,7 @@ TEST(BatchSizerTest, FillsTheRoundTripToDistantRelays) {
 
 TEST(BatchSizerTest, OnlyHalvesTheSizeAfterOnePause) {
   BatchSizer sizer;
+  RunBatches(sizer, 10us);
   sizer.BeginBatch(sizer.size(), 10ms, Instant());
   sizer.AdvanceClock(Instant(5s));
   EXPECT_EQ(sizer.size(), kMaxReplanBatchSize / 2);

@@ -166,6 +166,7 @@ class ScriptedShard {
   Instant now{1000s};
   bool has_quorum = true;
   Duration store_latency{};
+  size_t max_page_size = SIZE_MAX;  // In batches.
   std::array<ScriptedController, 2> controllers;
   std::vector<ScriptedNode> nodes;
   std::map<uint64_t, std::shared_ptr<const pb::LogBatch>> log;  // Trimmed after each snapshot.
@@ -197,6 +198,8 @@ class ScriptedShard {
     if (const auto sequence = std::exchange(controller.read_sequence, std::nullopt)) {
       LogPage page;
       for (auto entry = log.lower_bound(*sequence); entry != log.end(); ++entry) {
+        page.has_more = page.batches.size() == max_page_size;
+        if (page.has_more) break;
         page.batches.push_back(entry->second);
       }
       controller.core->HandleReadResult(page, now);

@@ -49,5 +49,18 @@ TEST(SlowLeaderTest, BlamesNoNodeForAnswersThatItHasNotRead) {
   EXPECT_EQ(count_up_nodes(), shard.nodes.size() - 1);
 }
 
+TEST(SlowLeaderTest, CallsWaitForTheNodesAfterASlowFirstTurnOfATakeover) {
+  ScriptedShard shard;
+  for (ScriptedNode& node : shard.nodes) node.round_trip = 10ms;
+  shard.controllers[0].core.reset();
+  ControllerCore& core = *shard.controllers[1].core;
+  while (!core.is_leader()) shard.RunFor(1ms);
+
+  shard.now += 900ms;
+  core.Flush(shard.now, shard.GetUnixTime());
+  EXPECT_FALSE(core.GetStatus(shard.now).observes_nodes);
+  EXPECT_EQ(GetReason(shard.ExecuteCall(MakePlayCall(1), 1)), std::nullopt);
+}
+
 }  // namespace
 }  // namespace wavelength

@@ -39,9 +39,9 @@ size_t CountPlaysOfTurn(Duration message_duration, Duration flush_duration) {
 
 TEST(CoreQueueTest, GivesWaitingPlaysAsMuchTimeAsOtherWorkUpToALimit) {
   EXPECT_EQ(CountPlaysOfTurn(0s, 0s), 16);
-  EXPECT_EQ(CountPlaysOfTurn(32ms, 0s), 320);
-  EXPECT_EQ(CountPlaysOfTurn(16ms, 16ms), 320);
-  EXPECT_EQ(CountPlaysOfTurn(500ms, 0s), 512);
+  EXPECT_EQ(CountPlaysOfTurn(16ms, 0s), 160);
+  EXPECT_EQ(CountPlaysOfTurn(8ms, 8ms), 160);
+  EXPECT_EQ(CountPlaysOfTurn(500ms, 0s), 256);
 }
 
 TEST(CoreQueueTest, ShedsPlaysOnlyBehindALongDelayedQueue) {

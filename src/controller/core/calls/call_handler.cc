@@ -761,7 +761,7 @@ void CallHandler::RunTimers() {
   }
   // Thousands of calls wait through a takeover, and the oldest are answered before all are planned.
   const auto max_retry_count =
-      static_cast<ptrdiff_t>(sessions_.IsTakeoverComplete() ? context_.batch_sizer.size() : 0);
+      static_cast<ptrdiff_t>(sessions_.IsTakeoverComplete() ? context_.batch_sizer.size() / 2 : 0);
   const auto retries_end = retries_.begin() + std::min(std::ssize(retries_), max_retry_count);
   const std::vector<CallId> due_retries(retries_.begin(), retries_end);
   retries_.erase(retries_.begin(), retries_end);

@@ -277,7 +277,8 @@ void NodeSessions::UpdateCapacityAge(NodeIndex node) {
 }
 
 bool NodeSessions::IsTakeoverComplete() const {
-  return up_count_ >= context_.nodes.existing_count() || context_.now > takeover_deadline_;
+  return up_count_ >= context_.nodes.existing_count() ||
+         std::min(context_.now, last_timer_time_ + kMaxTimerInterval) > takeover_deadline_;
 }
 
 void NodeSessions::MarkUnreachable(NodeIndex node) {
@@ -314,8 +315,12 @@ void NodeSessions::RunTimers() {
   if (std::exchange(existing_count_, existing_count) != existing_count) InvalidatePeerSelection();
   // A long turn delays its commands, and the answers that arrive meanwhile are still unread.
   // Blaming the nodes would abort their pending changes, and make their viewers fail over.
+  const Instant input_time = std::min(context_.now, last_timer_time_ + kMaxTimerInterval);
+  if (!IsTakeoverComplete()) {
+    takeover_deadline_ = std::min(takeover_deadline_ + (context_.now - input_time),
+                                  context_.start_time + kMaxTakeoverTime);
+  }
   const Instant last_timer_time = std::exchange(last_timer_time_, context_.now);
-  const Instant input_time = std::min(context_.now, last_timer_time + kMaxTimerInterval);
   for (NodeIndex node = 0; node < sessions_.size(); ++node) {
     Session& session = sessions_[node];
     if (input_time < context_.now) {
