@@ -185,9 +185,10 @@ class FullSizeRun {
 
 void RunWithoutEvent(benchmark::State& state) { FullSizeRun(state).MeasureEvent(); }
 
-void LoseTenRelays(benchmark::State& state) {
+// Of a region's 30 relays, the last 12 cannot carry its streams at their renditions.
+void LoseRelays(benchmark::State& state, size_t relay_count) {
   FullSizeRun run(state);
-  for (size_t i = 0; i < 10; ++i) run.KillRelay(i * ModeledShard::kRegionCount);
+  for (size_t i = 0; i < relay_count; ++i) run.KillRelay(i * ModeledShard::kRegionCount);
   run.MeasureEvent();
 }
 
@@ -226,7 +227,8 @@ void ConfigureCase(benchmark::internal::Benchmark* benchmark) {
 }
 
 BENCHMARK(RunWithoutEvent)->Apply(ConfigureCase);
-BENCHMARK(LoseTenRelays)->Apply(ConfigureCase);
+BENCHMARK_CAPTURE(LoseRelays, ten, 10)->Apply(ConfigureCase);
+BENCHMARK_CAPTURE(LoseRelays, eighteen, 18)->Apply(ConfigureCase);
 BENCHMARK(LoseSite)->Apply(ConfigureCase);
 BENCHMARK(LoseLeaderAndTwoRelays)->Apply(ConfigureCase);
 BENCHMARK_CAPTURE(DropSiteUplink, by_40_percent, 0.6)->Apply(ConfigureCase);
