@@ -1,6 +1,5 @@
 """Applies a scenario's faults to the nodes of one host, on that host's clock."""
 
-import itertools
 import json
 import shutil
 import signal
@@ -27,8 +26,8 @@ def validate_faults(scenario: Table, source: Path) -> None:
                            f"the actions are {', '.join(ACTIONS)}, with a kept or an empty disk")
 
 
-def is_leader(run: Run, node: Node, end_unix_s: float) -> bool:
-    """Asks at least once, and then until `end_unix_s`."""
+def fetch_leader_state(run: Run, node: Node, end_unix_s: float) -> Table:
+    """Asks at least once, and then until `end_unix_s`. Returns the last answer."""
     target = "/v1/leader" if node.role == "controller" else "/v1/store/state"
     state: Table = {}
     while True:
@@ -36,7 +35,7 @@ def is_leader(run: Run, node: Node, end_unix_s: float) -> bool:
         if body := run.fetch_node_body(node, target, timeout_s):
             state = json.loads(body)
         if time.time() + POLL_INTERVAL_S > end_unix_s:
-            return bool(state.get("leader") == node.name or state.get("is_leader"))
+            return state
         time.sleep(POLL_INTERVAL_S)
 
 
@@ -49,11 +48,15 @@ def find_targets(run: Run, fault: Table, start_unix_s: float) -> list[Node]:
     end_unix_s = start_unix_s + fault["at_s"] - LEADER_QUERY_LEAD_S
     sleep_until(end_unix_s - LEADER_QUERY_DURATION_S)
     shards = {f":{region['name']}": region.get("shard", 0) for region in run.config["region"]}
-    nodes = [node for node in run.list_nodes(role, run.host.name)
-             if node.shard == shards.get(region_suffix, 0)]
+    nodes = [node for node in run.list_nodes(role) if node.shard == shards.get(region_suffix, 0)]
+    if all(node.host != run.host.name for node in nodes):
+        return []
     with ThreadPoolExecutor() as executor:
-        answers = executor.map(lambda node: is_leader(run, node, end_unix_s), nodes)
-        return list(itertools.compress(nodes, answers))
+        states = list(executor.map(lambda node: fetch_leader_state(run, node, end_unix_s), nodes))
+    # A controller that replays the log names a former leader, which can be itself.
+    newest_state = max(states, key=lambda state: int(state.get("sequence", 0)))
+    return [node for node, state in zip(nodes, states) if node.host == run.host.name
+            and (state.get("is_leader") or newest_state.get("leader") == node.name)]
 
 
 def apply_fault(run: Run, action: str, node: Node, erases_disk: bool) -> None:
