@@ -97,13 +97,12 @@ void SimulatedFaults::SetCapacity(const Fault& fault, const FaultTarget& target)
   if (target.kind == FaultTargetKind::kAccessLinks) {
     return SetAccessGoodput(world_, ConvertWireRateToGoodput(wire_rate));
   }
-  const auto find_link = [&]() -> SimulatedLink& {
-    if (target.kind == FaultTargetKind::kSharedLink)
-      return world_.topology.GetSharedLink(fault.target);
-    SimulatedHost& host = world_.hosts.at(target.nodes.front());
-    return target.kind == FaultTargetKind::kIngress ? host.ingress : host.egress;
-  };
-  SimulatedLink& link = find_link();
+  if (target.kind == FaultTargetKind::kSharedLink) {
+    return world_.topology.GetSharedLink(fault.target)
+        .SetGoodput(ConvertWireRateToGoodput(wire_rate), world_.clock.now());
+  }
+  SimulatedHost& host = world_.hosts.at(target.nodes.front());
+  SimulatedLink& link = target.kind == FaultTargetKind::kIngress ? host.ingress : host.egress;
   link.SetGoodput(ConvertWireRateToGoodput(wire_rate), world_.clock.now());
   link.is_sender_limited =
       world_.model.are_origin_drops_cpu_limits &&

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <algorithm>
 #include <deque>
 
 #include "base/units.h"
@@ -25,6 +26,17 @@ class PathMeter {
                                                ToSeconds(transfer.end_time - transfer.start_time));
     }
     return delivered;
+  }
+
+  // The `duration` from `start_time` on takes `factor` times as long, and later bytes follow it.
+  void StretchTime(Duration start_time, Duration duration, double factor) {
+    const auto stretch = [&](Duration& time) {
+      time += FromSeconds(ToSeconds(std::clamp(time - start_time, 0us, duration)) * (factor - 1));
+    };
+    for (Transfer& transfer : transfers_) {
+      stretch(transfer.start_time);
+      stretch(transfer.end_time);
+    }
   }
 
   Bytes submitted() const { return submitted_; }

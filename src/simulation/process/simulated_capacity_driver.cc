@@ -31,6 +31,8 @@ void SimulatedCapacityDriver::HandleCommand(const pb::NodeCommand& command) {
       if (region.media != nullptr) continue;
       region.media = GetRoute(*region.relays.back()).media_meter;
       region.initial_media_size = region.media->ReadDeliveredSize(world_.clock.now());
+      region.padding = GetRoute(*region.relays.back()).padding_meter;
+      region.initial_padding_size = region.padding->ReadDeliveredSize(world_.clock.now());
     }
   }
   core_.SetPeers(peers);
@@ -51,7 +53,7 @@ LinkReading SimulatedCapacityDriver::ReadLink(LinkDirection direction) {
   LinkReading reading{host_.ReadLocalClock(), GetLink(direction).ReadTotals(time)};
   for (const auto& [name, region] : regions_) {
     reading.regions[name] = {region.media->ReadDeliveredSize(time) - region.initial_media_size,
-                             region.padding.ReadDeliveredSize(time)};
+                             region.padding->ReadDeliveredSize(time) - region.initial_padding_size};
   }
   return reading;
 }
@@ -81,8 +83,7 @@ void SimulatedCapacityDriver::SendPathPadding(const std::string& name, Bytes siz
   std::erase_if(routes, [&](const Route* route) {
     return route->GetBacklogDelay(time) > min_delay + kSlotTime;
   });
-  for (const Route* route : routes)
-    route->TransmitPadding(size / routes.size(), time, region->second.padding);
+  for (const Route* route : routes) route->TransmitPadding(size / routes.size(), time);
 }
 
 void SimulatedCapacityDriver::SendTimestamp(const pb::NodeHello& peer,
@@ -98,6 +99,8 @@ void SimulatedCapacityDriver::SendDatagram(SimulatedHost& peer, const TimestampM
     if (!link->is_sender_limited)
       delay += std::min(link->GetBacklogDelay(world_.clock.now()), kShaperQueueDelay);
   }
+  for (const SimulatedSharedLink* link : route.shared_links)
+    delay += std::min(link->GetBacklogDelay(world_.clock.now()), kShaperQueueDelay);
   world_.clock.ScheduleAfter(
       delay, [&peer, &sender = host_, message] { DeliverDatagram(sender, peer, message); });
 }

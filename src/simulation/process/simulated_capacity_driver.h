@@ -29,7 +29,8 @@ class SimulatedCapacityDriver final : private CapacityEffects {
     PathMeter* media = nullptr;
     // `media` outlives a restart, whereas a real origin's count begins with its process.
     Bytes initial_media_size;
-    PathMeter padding;
+    const PathMeter* padding = nullptr;
+    Bytes initial_padding_size;
   };
 
   LinkReading ReadLink(LinkDirection direction) override;

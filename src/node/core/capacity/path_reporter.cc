@@ -69,7 +69,10 @@ void PathReporter::HandleReading(const LinkReading& reading, Instant cycle_origi
     AppendSlot(reading, std::clamp(fraction, 0.0, 1.0), egress_delay);
     if ((next_slot_ + 1) % kSlotsPerReport == 0) send_report();
   }
-  if (!is_continued) next_slot_ = end_slot;
+  if (!is_continued) {
+    next_slot_ = end_slot;
+    reported_time_ = reading.time;
+  }
   reading_time_ = reading.time;
   for (const auto& [region, totals] : reading.regions) {
     Path& path = paths_[region];
@@ -85,6 +88,12 @@ void PathReporter::AppendSlot(const LinkReading& reading, double fraction, Durat
     for (const auto& [region, path] : paths_) report_.add_paths()->set_region(region);
   }
   report_.set_slot_count(report_.slot_count() + 1);
+  // A slot lasts longer if the ledger time has stepped back, as at a takeover. Its bytes must not
+  // prove a higher rate than that of its whole duration.
+  const Instant end_time =
+      reading_time_ + FromSeconds(ToSeconds(reading.time - reading_time_) * fraction);
+  const Duration duration = end_time - std::exchange(reported_time_, end_time);
+  const double scale = ToSeconds(kSlotTime) / ToSeconds(std::max(duration, kSlotTime));
   for (pb::PathSlots& slots : *report_.mutable_paths()) {
     Path& path = paths_.at(slots.region());
     const auto entry = reading.regions.find(slots.region());
@@ -92,7 +101,7 @@ void PathReporter::AppendSlot(const LinkReading& reading, double fraction, Durat
     const auto take_size = [&](Bytes DeliveredTotals::* field) {
       const Bytes total =
           path.totals.*field + (totals.*field - path.totals.*field).ScaleBy(fraction);
-      return (total - std::exchange(path.reported_totals.*field, total)).count();
+      return (total - std::exchange(path.reported_totals.*field, total)).ScaleBy(scale).count();
     };
     slots.set_stolen_cpu_percent(std::max(stolen_cpu_percent_, path.stolen_cpu_percent));
     slots.add_media_bytes(take_size(&DeliveredTotals::media));

@@ -53,6 +53,7 @@ class PathReporter {
   std::map<uint32_t, Offer> offers_;   // By shard.
   Instant reading_time_;
   uint32_t stolen_cpu_percent_ = 0;
+  Instant reported_time_;  // That of Path::reported_totals.
   int64_t next_slot_ = 0;
   pb::PathReport report_;
 };
