@@ -135,7 +135,9 @@ void CapacityEstimator::StartCycle(Instant now) {
   const bool is_limit_unused = kind_ == LinkKind::kUndeclared && target_ < limit_ / 2;
   if (!is_limit_unused || test_time_ < now - kUnusedLimitTestInterval) {
     if (const std::optional<Rate> rate = recovery_.StartTest(limit_, now)) {
-      offer_ = {now, now + kMaxOfferTime, *rate};
+      // A shared link passes the test of its whole rate only if a queue keeps it busy throughout.
+      const bool needs_queue = kind_ == LinkKind::kDeclared && *rate > max_rate_;
+      offer_ = {now, now + kMaxOfferTime, needs_queue ? rate->ScaleBy(kOfferRatio) : *rate};
       test_time_ = now;
       test_proof_ = Rate();
       return;
