@@ -23,6 +23,7 @@ struct TimedReservation {
   const pb::StreamRecord* record = nullptr;
   Duration history_time{};
   Duration start_time{};
+  Duration ledger_lag{};  // The history time less the ledger time of its batch.
   Duration end_time = Duration::max();
 };
 
@@ -46,14 +47,18 @@ class Window {
     const Duration clock_origin(reservation.clock_origin_us());
     const Duration end_time =
         std::min({reader.end_time, end_time_, clock_origin + send_points.back().time});
+    const Bytes outage_size = SumOutageSize(reader);
     for (size_t index = (reader.start_time - GetTime(0)) / kSampleInterval + 1;
          GetTime(index) < end_time; ++index) {
       const Bytes offset = EvaluatePolyline(send_points, GetTime(index) - clock_origin) -
                            Bytes(splice.stream_offset());
       if (offset < 0_B) continue;
-      if (index >= ranges_.size()) ranges_.resize(index + 1, {Bytes(INT64_MAX / 2), 0_B});
-      ranges_[index].low = std::min(ranges_[index].low, offset + Bytes(splice.source_offset()));
-      ranges_[index].high = std::max(ranges_[index].high, offset + Bytes(splice.source_offset()));
+      if (index >= ranges_.size()) ranges_.resize(index + 1);
+      const Bytes source_offset = offset + Bytes(splice.source_offset());
+      auto& [low, high, min_head_offset] = ranges_[index];
+      low = std::min(low, source_offset);
+      high = std::max(high, source_offset);
+      min_head_offset = std::max(min_head_offset, source_offset - outage_size);
     }
   }
 
@@ -66,10 +71,11 @@ class Window {
     const Bytes first_offset(first_.splices(0).source_offset());
     Bytes head_offset = first_offset;
     for (size_t index = 1; index < ranges_.size(); ++index) {
-      const auto [low, high] = ranges_[index];
-      head_offset = std::min(head_offset + SumReservedSize(GetTime(index - 1), GetTime(index)),
-                             low + Bytes(first_.relay_buffer_bytes()));
-      if (low >= first_offset && high <= head_offset) continue;
+      const auto [low, high, min_head_offset] = ranges_[index];
+      const Bytes max_offset = low + Bytes(first_.relay_buffer_bytes());
+      head_offset =
+          std::min(head_offset + SumReservedSize(GetTime(index - 1), GetTime(index)), max_offset);
+      if (low >= first_offset && high <= max_offset && min_head_offset <= head_offset) continue;
       return violations.Add(
           ViolationKind::kOverbooking, records_.front().history_time,
           "after {} s, the readers of window {:016x} need the offsets {} to {}, but it starts at "
@@ -80,6 +86,29 @@ class Window {
   }
 
  private:
+  // The readers' offsets at one sample time.
+  struct ReadRange {
+    Bytes low{INT64_MAX / 2};
+    Bytes high;
+    Bytes min_head_offset;  // What the fetch must reach in ledger time.
+  };
+
+  // The ledger time can omit an outage of all controllers, in which the relay keeps fetching. A
+  // reader that is planned after it may use those bytes.
+  Bytes SumOutageSize(const TimedReservation& reader) const {
+    Bytes size;
+    for (size_t index = 0; index < records_.size(); ++index) {
+      const TimedReservation& entry = records_[index];
+      if (entry.history_time > reader.history_time) break;
+      const bool is_last =
+          index + 1 == records_.size() || records_[index + 1].history_time > reader.history_time;
+      const Duration outage =
+          (is_last ? reader : records_[index + 1]).ledger_lag - entry.ledger_lag;
+      size += Rate(entry.record->reservation().fetch_floor_bps()) * outage;
+    }
+    return std::max(size, 0_B);
+  }
+
   Duration GetTime(size_t index) const {
     return Duration(first_.clock_origin_us()) + static_cast<int64_t>(index) * kSampleInterval;
   }
@@ -97,7 +126,7 @@ class Window {
   std::span<const TimedReservation> records_;
   const pb::Reservation& first_;
   Duration end_time_ = Duration::max();
-  std::vector<ValueInterval<Bytes>> ranges_;  // Of the readers' offsets, by sample.
+  std::vector<ReadRange> ranges_;  // By sample.
 };
 
 bool HasCohort(const pb::Reservation& reservation) {
@@ -119,7 +148,8 @@ std::map<StreamId, std::vector<TimedReservation>> IndexRecords(const std::vector
                               ? stream.reservation().planned_at_us()
                               : entry.batch->ledger_time_us());
       if (!records.empty()) records.back().end_time = time;
-      records.push_back({&stream, entry.time, time});
+      records.push_back(
+          {&stream, entry.time, time, entry.time - Duration(entry.batch->ledger_time_us())});
     }
   }
   return streams;

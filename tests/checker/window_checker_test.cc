@@ -68,6 +68,17 @@ TEST_F(WindowCheckerTest, CatchesAReaderThatOvertakesTheReservedRate) {
   EXPECT_THAT(DescribeViolations(), ElementsAre(HasSubstr("readers of window")));
 }
 
+TEST_F(WindowCheckerTest, CountsWhatAWindowFetchedInAnOutageThatTheLedgerTimeOmits) {
+  LogWindow(900_kbps);
+  LogReader(3s, 2);
+  // The reader ends 0.3 MB ahead of the reserved rate, which fetches that in 2.7 s.
+  Duration& log_time = history.shard_logs.back().back().time;
+  log_time += 2s;
+  EXPECT_THAT(DescribeViolations(), ElementsAre(HasSubstr("readers of window")));
+  log_time += 2s;
+  EXPECT_THAT(DescribeViolations(), IsEmpty());
+}
+
 TEST_F(WindowCheckerTest, CatchesASlowedWindowUnlessADropSlowedIt) {
   LogWindow(1500_kbps);
   LogReader(3s, 2);
