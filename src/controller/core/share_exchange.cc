@@ -113,6 +113,7 @@ void ShareExchange::RunTimers() {
     if (context_.nodes[node].is_relay() || !sessions_.IsUp(node)) continue;
     const ResourceId link{node, ResourceKind::kEgress};
     Exchange& exchange = GetExchange(link);
+    UpdateOtherShardsLoad(link, exchange);
     if (exchange.is_debit_pending || context_.now < exchange.last_notice_time + interval) continue;
     exchange.last_notice_time = context_.now;
     pb::NodeCommand& command = sessions_.GetNextCommand(node);
@@ -174,6 +175,12 @@ bool ShareExchange::TakesPart(ResourceId link) const {
 
 void ShareExchange::HandleMessage(NodeIndex node, const pb::NodeMessage& message) {
   if (exchanges_.contains({node, ResourceKind::kEgress})) {
+    if (message.acknowledged_sequence() != 0) {
+      exchanges_.at({node, ResourceKind::kEgress})
+          .recent_proofs.AddProof(Rate(message.capacity().egress().measured_bps()),
+                                  sessions_.GetAcknowledgedCommandTime(node) -
+                                      context_.ledger_origin + kProofGraceTime);
+    }
     for (const pb::ShareNotice& notice : message.share_notices()) {
       if (Duration(notice.age_us()) > kMaxShareNoticeAge) continue;
       if (!notice.region_layouts().empty()) {
@@ -295,7 +302,7 @@ void ShareExchange::UpdateOtherShardsDemand(ResourceId link, const Exchange& exc
 }
 
 // A notice stays valid however old it is, because a shard without a leader releases nothing.
-void ShareExchange::UpdateOtherShardsLoad(ResourceId link, const Exchange& exchange) {
+void ShareExchange::UpdateOtherShardsLoad(ResourceId link, Exchange& exchange) {
   Rate load;
   int64_t unannounced_ppm =
       kWholeSharePpm - VisitRecord(link, [](auto& record) { return record.share_ppm(); });
@@ -312,7 +319,11 @@ void ShareExchange::UpdateOtherShardsLoad(ResourceId link, const Exchange& excha
     context_.state.shared_links().SetOtherShardsLoad(
         link.shared_link, load, SumOtherPeakLoads(link), context_.ledger_time());
   } else {
-    context_.nodes.SetOtherShardsLoad(link.node, load, context_.ledger_time());
+    const LedgerTime now = context_.ledger_time();
+    load =
+        DiscountUnusedLoad(load, SumOtherPeakLoads(link), exchange.recent_proofs.FindMaxRate(now),
+                           context_.nodes[link.node].record.capacity().egress());
+    context_.nodes.SetOtherShardsLoad(link.node, load, now);
   }
 }
 

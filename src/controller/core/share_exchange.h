@@ -34,6 +34,7 @@ class ShareExchange {
     std::map<uint32_t, Instant> notice_times;     // When the origin got each.
     // The most that the link can have measured under former leaders, as far as the log shows.
     Rate inherited_capacity;
+    RecentProofs recent_proofs;  // Of an origin.
     bool is_debit_pending = false;
     Instant last_notice_time = Instant::min();
   };
@@ -61,7 +62,7 @@ class ShareExchange {
   void UpdateShareWait(ResourceId link, const pb::ShareNotice& notice);
 
   void HandleNotices(ResourceId link, std::span<const pb::ShareNotice> notices);
-  void UpdateOtherShardsLoad(ResourceId link, const Exchange& exchange);
+  void UpdateOtherShardsLoad(ResourceId link, Exchange& exchange);
   Rate GetBaseSpare() const;
   Rate GetWholeLimit(ResourceId link) const;  // After the operator's cap.
   // Keeps new requests off the link while admitted streams or older requests of others wait for it,

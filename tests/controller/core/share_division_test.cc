@@ -342,6 +342,25 @@ TEST_F(ShareDivisionTest, APlayThatMayWaitIsNotQueuedWhileAnotherShardHasTheSpar
   EXPECT_EQ(reply.state, pb::STREAM_ADMITTED);
 }
 
+TEST_F(ShareDivisionTest, AFallOfTheMeasuredRateWithholdsNoShareUntilTheNextNotices) {
+  StartShards(5);
+  SetOriginMeasuredRates(1_Gbps);
+  origin_measured_rate_ = 700_Mbps;
+  // The other shards do not run, so their notices keep stating their shares of 1 Gb/s.
+  const auto is_rate_known = [&] {
+    const ShardStatus status = GetStatus(0);
+    return std::ranges::all_of(std::span(status.nodes).first(2), [](const NodeStatus& origin) {
+      return Rate(origin.record.capacity().egress().measured_bps()) == 700_Mbps;
+    });
+  };
+  while (!is_rate_known()) shards_[0].RunFor(1ms);
+  EXPECT_EQ(GetReason(shards_[0].ExecuteCall(MakeShortPlayCall())), std::nullopt);
+
+  // The former proof is now older than P1 permits.
+  shards_[0].RunFor(300ms);
+  EXPECT_EQ(GetReason(shards_[0].ExecuteCall(MakeShortPlayCall())), ProblemReason::kNoCapacity);
+}
+
 TEST_F(ShareDivisionTest, AnIdleShardGetsHalfOfASmallSpare) {
   StartShards(2);
   SetOriginRates(100_Mbps);

@@ -124,7 +124,7 @@ pb::SharedLinkRecord SharedLinkMonitor::MakeInferredRecord(const PathSet& paths)
 }
 
 void SharedLinkMonitor::PutUnmeasuredCapacity(SharedLinkIndex index, std::optional<Rate> rate) {
-  table_.SetProofMargin(index, Rate(), context_.ledger_time());
+  table_.SetProvenRate(index, Rate(), Rate(), context_.ledger_time());
   pb::SharedLinkRecord record = table_[index].record;
   record.clear_capacity();
   record.clear_probed_limit_bps();
@@ -244,9 +244,8 @@ void SharedLinkMonitor::PublishCapacities() {
     if (!table_index && std::exchange(has_added_link, true)) continue;
     if (!table_index) table_index = writer_.PutRecord(MakeInferredRecord(links_->GetPaths(index)));
     const CapacityEstimator& estimator = links_->GetEstimator(index);
-    table_.SetProofMargin(*table_index,
-                          estimator.GetProvenRate(context_.now) - estimator.measured(),
-                          context_.ledger_time());
+    table_.SetProvenRate(*table_index, estimator.GetProvenRate(context_.now), estimator.measured(),
+                         context_.ledger_time());
     pb::LinkCapacity capacity = estimator.GetCapacity();
     const bool is_suspected =
         estimator.is_measuring_drop() && Duration(capacity.queue_delay_us()) > kSlotTime;

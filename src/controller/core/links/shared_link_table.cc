@@ -54,7 +54,9 @@ std::optional<LinkBudget> SharedLinkEntry::ComputeBudget() const {
     capacity.set_limit_bps(cap->count());
   }
   // Each shard chooses its own measured rate below the same proof, which only their sum must fit.
-  const Rate other_load = std::max(other_shards_load - proof_margin, Rate());
+  const Rate other_load = std::clamp(
+      other_shards_load - proof_margin, Rate(),
+      DiscountUnusedLoad(other_shards_load, other_shards_peak_load, recent_rate, capacity));
   const auto compute_budget = [&](uint32_t share_ppm) {
     return ComputeLinkBudget(capacity, cap, share_ppm, other_load, /*max_queue_delay=*/0us);
   };
@@ -108,15 +110,20 @@ void SharedLinkTable::SetCap(const std::string& name, std::optional<Rate> cap, L
 void SharedLinkTable::SetOtherShardsLoad(SharedLinkIndex index, Rate load, Rate peak_load,
                                          LedgerTime now) {
   SharedLinkEntry& link = links_[index];
-  link.other_shards_peak_load = peak_load;
-  if (std::exchange(link.other_shards_load, load) != load || link.record.awaits_share()) {
+  const std::pair former(std::exchange(link.other_shards_load, load),
+                         std::exchange(link.other_shards_peak_load, peak_load));
+  if (former != std::pair(load, peak_load) || link.record.awaits_share()) {
     UpdatePlanner(index, now);
   }
 }
 
-void SharedLinkTable::SetProofMargin(SharedLinkIndex index, Rate margin, LedgerTime now) {
+void SharedLinkTable::SetProvenRate(SharedLinkIndex index, Rate rate, Rate measured,
+                                    LedgerTime now) {
   SharedLinkEntry& link = links_[index];
-  if (std::exchange(link.proof_margin, margin) != margin && link.other_shards_load > Rate())
+  link.recent_proofs.AddProof(rate, now + kProofGraceTime);
+  const std::pair former(std::exchange(link.proof_margin, rate - measured),
+                         std::exchange(link.recent_rate, link.recent_proofs.FindMaxRate(now)));
+  if (former != std::pair(link.proof_margin, link.recent_rate) && link.other_shards_load > Rate())
     UpdatePlanner(index, now);
 }
 

@@ -5,6 +5,7 @@
 #include <string>
 #include <vector>
 
+#include "controller/core/links/recent_proofs.h"
 #include "controller/core/nodes/node_table.h"
 
 namespace wavelength {
@@ -19,9 +20,11 @@ struct SharedLinkEntry {
   Rate other_shards_load;               // See ComputeLinkBudget.
   Rate other_shards_peak_load;          // What their streams have reserved.
   Rate proof_margin;                    // By which the best recent proof exceeds `measured`.
-  bool is_enforced = false;             // The planner has its budget.
-  Rate demand;  // Of this shard. Only a leader that measures the link knows it.
-  Rate used;    // The media goodput of all shards. Only a leader that measures the link knows it.
+  RecentProofs recent_proofs;
+  Rate recent_rate;          // Their highest rate.
+  bool is_enforced = false;  // The planner has its budget.
+  Rate demand;               // Of this shard. Only a leader that measures the link knows it.
+  Rate used;  // The media goodput of all shards. Only a leader that measures the link knows it.
 
   const std::string& name() const { return record.name(); }
   bool is_removed() const { return record.kind() == pb::SharedLinkRecord::REMOVED; }
@@ -53,7 +56,7 @@ class SharedLinkTable {
   // Also applies to a link that gets `name` later.
   void SetCap(const std::string& name, std::optional<Rate> cap, LedgerTime now);
   void SetOtherShardsLoad(SharedLinkIndex index, Rate load, Rate peak_load, LedgerTime now);
-  void SetProofMargin(SharedLinkIndex index, Rate margin, LedgerTime now);
+  void SetProvenRate(SharedLinkIndex index, Rate rate, Rate measured, LedgerTime now);
   void SetDemand(SharedLinkIndex index, Rate rate) { links_[index].demand = rate; }
   void SetUsedRate(SharedLinkIndex index, Rate rate) { links_[index].used = rate; }
 
