@@ -7,6 +7,8 @@ namespace {
 
 // A report delays the detection of a drop by this many slots, and costs each controller a message.
 constexpr int kSlotsPerReport = 2;
+// The estimate of the ledger time varies by less. It is half of the slack in the shortest proof.
+constexpr Duration kMaxSlotJitter = 1ms;
 // Media counts when it is acknowledged, which is a request's and a reply's round trip into a cycle,
 // and is read at the end of that slot.
 constexpr Duration kMediaDelay = 2 * kSlotTime;
@@ -93,7 +95,8 @@ void PathReporter::AppendSlot(const LinkReading& reading, double fraction, Durat
   const Instant end_time =
       reading_time_ + FromSeconds(ToSeconds(reading.time - reading_time_) * fraction);
   const Duration duration = end_time - std::exchange(reported_time_, end_time);
-  const double scale = ToSeconds(kSlotTime) / ToSeconds(std::max(duration, kSlotTime));
+  const double scale =
+      duration > kSlotTime + kMaxSlotJitter ? ToSeconds(kSlotTime) / ToSeconds(duration) : 1;
   for (pb::PathSlots& slots : *report_.mutable_paths()) {
     Path& path = paths_.at(slots.region());
     const auto entry = reading.regions.find(slots.region());
