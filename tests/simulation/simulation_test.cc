@@ -224,8 +224,6 @@ TEST(SimulationTest, FiveShardsQueueNoPlayOnLinksWithRoomWhileHostsLoseCpuTime) 
   EXPECT_THAT(result.limited_shared_links, testing::IsEmpty());
 }
 
-// An expected failure: plays wait for the exchange of an origin's shares. About half of the seeds
-// queue a play, so the test stops at the first that does.
 TEST(SimulationTest, FiveShardsQueueNoPlayOnOriginsThatFillWithinSeconds) {
   constexpr std::string_view kScenario = R"(
       duration_s = 6
@@ -237,17 +235,15 @@ TEST(SimulationTest, FiveShardsQueueNoPlayOnOriginsThatFillWithinSeconds) {
       load = {plays_per_second = 150})";
   SimulationPlan plan{ParseScenario(kScenario, {}).value()};
   plan.steal.max_fraction = 0.5;
-  int64_t queued_count = 0;
-  for (uint64_t seed = 1; seed <= 20 && queued_count == 0; ++seed) {
+  for (uint64_t seed = 1; seed <= 4; ++seed) {
     SCOPED_TRACE(seed);
     plan.scenario.seed = seed;
     const SimulationResult result = RunSimulation(plan).value();
     EXPECT_THAT(result.violations, testing::IsEmpty());
     EXPECT_GT(result.admitted_count, 750);
     EXPECT_THAT(result.limited_shared_links, testing::IsEmpty());
-    queued_count = result.report.queued_count;
+    EXPECT_EQ(result.report.queued_count, 0);
   }
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(queued_count, 0), "queued_count");
 }
 
 TEST(SimulationTest, ASilentRelayExcusesOnlyTheHlsStallsThatItExplains) {

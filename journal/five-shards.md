@@ -1,0 +1,45 @@
+# Why five shards were worse than one
+
+**Problem.** With 400 plays a second on links under half full, five shards on 32 cores had 21,698 stalls and 7 fewer idle cores than one shard, which had no stall.
+
+## What five shards multiply
+
+On four cores, with 4 origins, 10 relays and 60 plays a second, the processes took 2.9 cores against 1.9: etcd 0.35 more, and the controllers most of the rest. That is a fixed cost, and does not explain 7 cores.
+The simulation had 3.4 times the appends. Without steal it showed no padding. With steal, the padding grew from 1% of the media to as much as the media, in a loop:
+
+1. A proof expires, and `measured` falls by its usual scatter of 20%.
+2. Each other shard's last notice still says that it may use its share of the former rate. Four such notices exceed the new rate by a whole share, so every shard's share is withheld.
+3. Plays are refused as unmeasured, or rolled back. Each refusal raises the demand, which the shard multiplies by five for the origin.
+4. Padding proves that demand, the shards announce their shares of it, and that proof expires too.
+
+## Options
+
+Simulated: 10 origins, 50 relays, 150 plays a second for 20 s, about 400 Mb/s of media on all egress links. Each cell has seeds 1 and 2.
+
+| | Padding at `--max-steal 0.4`, Mb/s | Rollbacks | Padding at 0.7 |
+|---|---|---|---|
+| One shard | 51; 38 | 0; 0 | 52; 45 |
+| Five shards, before | 108; 1,088 | 8; 32 | 629; 1,102 |
+| Only the sum of the shards' demands, instead of the greatest extrapolation | 809; 836 | 29; 28 | |
+| Only an expiry of old refusals from the demand | 55; 842 | 5; 33 | |
+| **Only a grace time for the unused part of the notices** | 65; 61 | 1; 2 | 76; 92 |
+| All three | 60; 63 | 0; 0 | 73; 82 |
+
+The grace time was kept. The other two do not end the loop, and gain little beside it. It lasts for the 280 ms that a proof's lifetime leaves of P1's second, never exceeds the `limit`, and does not apply to the load that other
+shards have announced. Origins that fill within seconds used to queue a play in about half of the seeds, and now do in none of 20. Cells were not needed.
+
+**Not measured:** real processes with this change, at any size.
+
+## The overbooking seeds
+
+| Seeds | Cause | Change |
+|---|---|---|
+| 3002837 | Product: at a takeover the ledger time stepped back, and an origin reported more than 20 ms as one slot | Such a slot is scaled to its duration |
+| 3001276, 4000326; probably 100986, 4003158 and 4004919 | Model: a route's links worked in parallel. Bytes in the unbounded queue of a node's link had passed the shared link long before, and were acknowledged beside its full rate | Shared links are in series with the others. The 50 ms of a relay's shaper remain behind them |
+| 4101011 | Model: a backlog was acknowledged at the former rate for 0.6 s after a drop | The meters follow the drop |
+| 4101764, 4000682; probably 3001216 and 4101576 | Checker: the ledger time had omitted an outage of about 5 s, in which the window kept fetching. The planner used that reported progress | The checker adds the reserved rate times the omitted time |
+
+Every change gives a seed another history, so each cause has a unit test instead. [The remaining seeds](../docs/simulation.md#failing-seeds) are rarer: two overbookings in a sweep that was stopped after 4,100 to 6,500 seeds, against four in 6,000 before.
+
+The new model changed the history of the test of a declared link's recovery, which then failed, as it did with one of six other seeds before. An offer of 4% above the link's rate left gaps: 6 of 20 seeds stopped short of that rate.
+Postponing the padding of a congested path left 5, and a longer permitted queue 6. With an offer of 14% above it, none does.
