@@ -31,7 +31,8 @@ const TitleList& GetCatalog() {
 
 class FullSizeRun {
  public:
-  explicit FullSizeRun(benchmark::State& state) : state_(state) {
+  explicit FullSizeRun(benchmark::State& state, bool has_full_origins = false)
+      : shard(GetCatalog(), /*has_adjacent_replicas=*/has_full_origins), state_(state) {
     shard.RunFor(2s);
     SendPlays();
     while (ids_.size() < kStreamCount && shard.now < Instant(1100s)) shard.RunFor(1s);
@@ -97,7 +98,7 @@ class FullSizeRun {
     }
   }
 
-  ModeledShard shard{GetCatalog()};
+  ModeledShard shard;
 
  private:
   void SendPlays() {
@@ -209,8 +210,8 @@ void LoseLeaderAndTwoRelays(benchmark::State& state) {
 }
 
 // A site's uplink falls to `fraction` of its reserved load.
-void DropSiteUplink(benchmark::State& state, double fraction) {
-  FullSizeRun run(state);
+void DropSiteUplink(benchmark::State& state, double fraction, bool has_full_origins) {
+  FullSizeRun run(state, has_full_origins);
   const std::string name = "site-0/uplink";
   const auto get_load = [&] {
     const ShardStatus status = run.shard.GetStatus();
@@ -231,8 +232,9 @@ BENCHMARK_CAPTURE(LoseRelays, ten, 10)->Apply(ConfigureCase);
 BENCHMARK_CAPTURE(LoseRelays, eighteen, 18)->Apply(ConfigureCase);
 BENCHMARK(LoseSite)->Apply(ConfigureCase);
 BENCHMARK(LoseLeaderAndTwoRelays)->Apply(ConfigureCase);
-BENCHMARK_CAPTURE(DropSiteUplink, by_40_percent, 0.6)->Apply(ConfigureCase);
-BENCHMARK_CAPTURE(DropSiteUplink, by_70_percent, 0.3)->Apply(ConfigureCase);
+BENCHMARK_CAPTURE(DropSiteUplink, by_40_percent, 0.6, false)->Apply(ConfigureCase);
+BENCHMARK_CAPTURE(DropSiteUplink, beside_full_origins, 0.6, true)->Apply(ConfigureCase);
+BENCHMARK_CAPTURE(DropSiteUplink, by_70_percent, 0.3, false)->Apply(ConfigureCase);
 
 }  // namespace
 }  // namespace wavelength

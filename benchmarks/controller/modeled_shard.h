@@ -26,7 +26,9 @@ class ModeledShard final : public ControllerEffects {
   static constexpr size_t kSiteCount = 4;
   static constexpr size_t kRegionCount = 10;
 
-  explicit ModeledShard(const TitleList& catalog) {
+  // If a title's replicas are adjacent, an origin's backups go to few others, whose spare then
+  // leaves them full.
+  ModeledShard(const TitleList& catalog, bool has_adjacent_replicas) {
     options_.name = "controller";
     options_.admission.default_queue_wait = 0s;
     options_.admission.max_cache_fraction = 0;
@@ -37,8 +39,10 @@ class ModeledShard final : public ControllerEffects {
     for (const auto& title : catalog) {
       PlacedTitle placed{title};
       for (size_t i = 0; i < 3; ++i) {
-        const size_t site = (titles_.GetTitleCount() + i) % kSiteCount;
-        const size_t origin = site + kSiteCount * random.DrawIndex(kOriginCount / kSiteCount);
+        size_t origin = (titles_.GetTitleCount() + i) % kOriginCount;
+        if (!has_adjacent_replicas) {
+          origin = origin % kSiteCount + kSiteCount * random.DrawIndex(kOriginCount / kSiteCount);
+        }
         placed.origins.push_back(nodes[origin].hello.name());
       }
       titles_.Put(std::move(placed));

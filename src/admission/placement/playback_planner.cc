@@ -88,9 +88,10 @@ class OptionSearch {
                const PlannedStream& stream, PlaybackPosition& position)
       : ledger_(ledger), cache_(cache), placer_(placer), stream_(stream), position_(position) {}
 
-  // `rules` restrict the path. `is_protected` is true for a failover that P5 bounds.
+  // `rules` restrict the path. `is_protected` is true for a failover that P5 bounds. If
+  // `assumes_full_relays`, a shortage of capacity skips the options before the forced ones.
   PlanResult Run(pb::ChangeCause cause, Situation facts, PlacementRules rules,
-                 bool is_protected = false) {
+                 bool is_protected = false, bool assumes_full_relays = false) {
     using namespace situation;  // NOLINT(google-build-using-namespace)
     shortage_ = kScheduleShortage;
     max_startup_delay_ = Duration::max();
@@ -106,6 +107,10 @@ class OptionSearch {
         !is_origin_cut_off && !stream_.unmeasured_aborts.IsProbeOverdue(ledger_.now());
     for (const PlanOption& option : ListPlanOptions()) {
       if (!option.AppliesTo(facts)) continue;
+      if (assumes_full_relays && shortage_.resource && (facts & kNoSchedule) == 0 &&
+          option.priority != Priority::kForced && option.action != PlanAction::kRestart) {
+        continue;
+      }
       if (saturated_link && option.priority == Priority::kForced) {
         return Shortage{RefusalReason::kUnmeasured, saturated_link};
       }
@@ -115,6 +120,7 @@ class OptionSearch {
       rules.keeps_floor_limit = (facts & (kKeepsFloorLimit | kInterrupted)) == kKeepsFloorLimit;
       const PlacementFailure failure = TryOption(option, rules);
       if (!failure) {
+        is_forced_ = option.priority == Priority::kForced;
         // shortage_ is then what has refused the higher rendition.
         const bool is_lowered =
             (facts & kStart) != 0 && stream_.reservation.rendition() > former_rendition;
@@ -144,6 +150,9 @@ class OptionSearch {
     }
     return shortage_;
   }
+
+  // Whether Run has taken a forced option.
+  bool is_forced() const { return is_forced_; }
 
  private:
   PlacementFailure TryOption(const PlanOption& option, PlacementRules rules) {
@@ -237,6 +246,7 @@ class OptionSearch {
   // that it holds. That lead takes from the guard time for the rest of the plan.
   Duration max_client_lead_{};
   Shortage shortage_;  // The most informative failure.
+  bool is_forced_ = false;
 };
 
 }  // namespace
@@ -267,7 +277,14 @@ PlanResult PlaybackPlanner::PlanFailover(const PlannedStream& stream, PlaybackPo
   const bool is_protected =
       (has_backup || !may_stay) && former.send && ledger_.now() >= former.GetStartupEndTime();
   OptionSearch search(ledger_, streams_.cache(), placer_, stream, position);
+  const Region& region = GetPresentRegion(ledger_.topology(), stream);
+  if (!may_stay && former.send && full_regions_.TakeShortcut(region, ledger_.now())) {
+    PlanResult result = search.Run(cause, leaving_facts, {.avoided_node = relay}, is_protected,
+                                   /*assumes_full_relays=*/true);
+    if (std::holds_alternative<StreamChange>(result)) return result;
+  }
   PlanResult result = search.Run(cause, leaving_facts, {.avoided_node = relay}, is_protected);
+  if (search.is_forced()) full_regions_.RecordForcedFailover(region, ledger_.now());
   if (may_stay && std::holds_alternative<Shortage>(result)) {
     return search.Run(cause, facts | kStay | kHasFloor,
                       {.required_relay = relay, .avoided_node = relay});

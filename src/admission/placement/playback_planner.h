@@ -1,5 +1,6 @@
 #pragma once
 
+#include "admission/placement/full_region_memo.h"
 #include "admission/placement/plan_options.h"
 
 namespace wavelength {
@@ -45,6 +46,7 @@ class PlaybackPlanner {
   Ledger& ledger_;
   StreamTable& streams_;
   StreamPlacer& placer_;
+  FullRegionMemo full_regions_;
 };
 
 }  // namespace wavelength

@@ -167,8 +167,15 @@ void CallHandler::StartCall(CallId id) {
   const StreamCall& call = calls_.Find(id)->call;
   StreamEntry* entry = context_.state.FindStream(call.stream_id);
   if (entry && viewers_.RecordContact(*entry, call.forwarding_delay)) {
-    return log_.AppendBarrier([this, id] { ExecuteCall(id); });
+    return log_.AppendBarrier([this, id] { ResumeCall(id); });
   }
+  ExecuteCall(id);
+}
+
+// One durable batch can release the thousands of calls of a large failure, and planning them in one
+// event would outlast the standby's timeout.
+void CallHandler::ResumeCall(CallId id) {
+  if (++resumed_count_ > context_.batch_sizer.size() / 2) return retries_.push_back(id);
   ExecuteCall(id);
 }
 
@@ -180,7 +187,7 @@ void CallHandler::ExecuteCall(CallId id) {
   if (!sessions_.IsTakeoverComplete()) return retries_.push_back(id);
   if (call.kind == StreamCallKind::kClaim) return ExecuteClaim(id, call);
   if (changes_.IsPending(call.stream_id)) {
-    return changes_.AwaitChange(call.stream_id, [this, id](bool) { ExecuteCall(id); });
+    return changes_.AwaitChange(call.stream_id, [this, id](bool) { ResumeCall(id); });
   }
 
   const EndedStreamTable& ended = context_.state.ended_streams();
@@ -756,6 +763,7 @@ void CallHandler::ExpireLongPoll(CallId id) {
 }
 
 void CallHandler::RunTimers() {
+  resumed_count_ = 0;
   while (!long_poll_deadlines_.empty() && long_poll_deadlines_.begin()->first <= context_.now) {
     ExpireLongPoll(long_poll_deadlines_.extract(long_poll_deadlines_.begin()).mapped());
   }

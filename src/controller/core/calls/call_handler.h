@@ -76,6 +76,8 @@ class CallHandler {
   // 0 if the configuration does not limit viewers.
   uint64_t GetLimitedKey(uint64_t quota_key) const;
   void RecordPlayback(const StreamCall& call, StreamEntry& entry);
+  // ExecuteCall for a call that has waited for the log, now or at a later timer.
+  void ResumeCall(CallId id);
   void WakeLongPolls(StreamId stream_id);
   void ExpireLongPoll(CallId id);
 
@@ -91,6 +93,7 @@ class CallHandler {
   ViewerLogLimiter log_limiter_{context_.options.admission.max_streams_per_viewer,
                                 context_.options.audit_archive_size};
   std::vector<CallId> retries_;
+  size_t resumed_count_ = 0;  // Since the last RunTimers.
   Instant burst_end_time_ = Instant::min();
   std::multimap<StreamId, CallId> long_polls_;
   std::multimap<Instant, CallId> long_poll_deadlines_;
