@@ -380,6 +380,7 @@ paths:
                   events: {type: array, items: {$ref: "#/components/schemas/Event"}}
                   cursor: {type: string}
                   has_more: {type: boolean}
+                  shard_count: {type: integer}
                   unreachable_shards: {$ref: "#/components/schemas/Integers"}
                   missing_batches:
                     description: Ranges of sequence numbers that are lost on every disk
@@ -403,6 +404,8 @@ paths:
         - {name: shard, in: query, schema: {type: integer}}
         - {name: after, in: query, schema: {type: integer, default: 0}}
         - {name: before, in: query, schema: {type: integer}}
+        - {name: since, in: query, description: "RFC 3339 or Unix seconds. With it, batches without an event and snapshot records are omitted", schema: {type: string}}
+        - {name: until, in: query, description: RFC 3339 or Unix seconds, schema: {type: string}}
         - {name: local, in: query, schema: {enum: [0, 1], default: 0}}
       responses:
         "200":

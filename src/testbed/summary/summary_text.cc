@@ -19,22 +19,23 @@ std::string FormatCell(const boost::json::value& value) {
   return value.is_string() ? std::string(value.get_string()) : FormatJson(value);
 }
 
-// `rows` is not empty, and its objects have the same keys.
-std::string FormatTable(std::span<const boost::json::value> rows) {
+}  // namespace
+
+std::string FormatTable(std::span<const boost::json::value> rows, size_t name_column_count) {
   std::vector<std::string> lines(rows.size() + 1, " ");
+  size_t column_index = 0;
   for (const auto& column : rows.front().as_object()) {
     std::vector<std::string> cells{std::string(column.key())};
     for (const boost::json::value& row : rows) cells.push_back(FormatCell(row.at(column.key())));
     const size_t width = std::ranges::max(cells, {}, &std::string::size).size();
+    const bool is_name = column_index++ < name_column_count && column.value().is_string();
     for (size_t index = 0; index < cells.size(); ++index) {
-      lines[index] += column.value().is_string() ? fmt::format(" {:<{}}", cells[index], width)
-                                                 : fmt::format(" {:>{}}", cells[index], width);
+      lines[index] += is_name ? fmt::format(" {:<{}}", cells[index], width)
+                              : fmt::format(" {:>{}}", cells[index], width);
     }
   }
   return fmt::format("{}\n", fmt::join(lines, "\n"));
 }
-
-}  // namespace
 
 std::string FormatSummaryTables(const boost::json::object& report) {
   std::string text;

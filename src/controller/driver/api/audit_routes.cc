@@ -1,5 +1,4 @@
 #include <google/protobuf/util/delimited_message_util.h>
-#include <google/protobuf/util/time_util.h>
 
 #include <boost/algorithm/string.hpp>
 
@@ -10,6 +9,7 @@
 #include "protocol/api_codec.h"
 #include "protocol/json_reader.h"
 #include "protocol/json_text.h"
+#include "protocol/time_text.h"
 
 namespace wavelength {
 namespace {
@@ -63,27 +63,10 @@ Status BindCursorToStore(const StoreFence& fence, EventCursor& cursor) {
                    "again without it");
 }
 
-std::optional<Duration> ParseTimestamp(const std::string& text) {
-  protobuf::Timestamp timestamp;
-  if (!protobuf::util::TimeUtil::FromString(text, &timestamp)) return std::nullopt;
-  return Duration(protobuf::util::TimeUtil::TimestampToMicroseconds(timestamp));
-}
-
-// protobuf throws if an offset moves a time out of the years 1 to 9999, so this applies it itself.
-std::optional<Duration> ParseTime(const std::string& text) {
-  if (const auto seconds = ParseNumber<uint32_t>(text)) return std::chrono::seconds(*seconds);
-  const size_t zone_index = text.find_first_of("Z+-", text.find('T'));
-  if (zone_index == std::string::npos) return std::nullopt;
-  const auto local_time = ParseTimestamp(text.substr(0, zone_index) + 'Z');
-  const auto offset = ParseTimestamp("1970-01-01T00:00:00" + text.substr(zone_index));
-  if (!local_time || !offset) return std::nullopt;
-  return *local_time + *offset;
-}
-
 Status ReadTimeParameter(std::string_view target, std::string_view name, Duration& time) {
   const std::optional<std::string> text = FindQueryParameter(target, name);
   if (!text) return {};
-  const std::optional<Duration> parsed_time = ParseTime(*text);
+  const std::optional<Duration> parsed_time = ParseUnixTime(*text);
   if (!parsed_time) {
     return MakeInvalidArgument(
         "{} must be Unix seconds or a time like 2030-01-31T20:15:00Z, not {}", name,
@@ -237,6 +220,7 @@ Task<Result<HttpResponse>> CollectEvents(const ApiContext& context, ServerReques
   json::object body;
   body["has_more"] = events.size() == query.limit;
   body["cursor"] = FormatCursor(cursor);
+  body["shard_count"] = context.config.GetShardCount();
   body["unreachable_shards"] = std::move(unreachable_shards);
   body["missing_batches"] = std::move(missing_batches);
   body["events"] = std::move(events);
@@ -247,39 +231,55 @@ Task<HttpResponse> GetEvents(const ApiContext& context, ServerRequest& request) 
   co_return ToResponse(co_await CollectEvents(context, request));
 }
 
-Result<std::string> SerializeBatches(const AuditArchive& archive, SequenceRange sequences) {
+pb::LogBatch CopyWithoutSnapshotRecords(pb::LogBatch batch) {
+  auto& records = *batch.mutable_records();
+  const auto snapshot_records = std::ranges::remove_if(records, &pb::LogRecord::is_snapshot);
+  records.erase(snapshot_records.begin(), snapshot_records.end());
+  return batch;
+}
+
+// A query for events omits the snapshot records.
+Result<std::string> SerializeBatches(const AuditArchive& archive, const BatchQuery& query) {
   std::string page;
   const auto append_batch = [&](const pb::LogBatch& batch) {
     protobuf::io::StringOutputStream stream(&page);
-    protobuf::util::SerializeDelimitedToZeroCopyStream(batch, &stream);
+    if (query.key == kAnyEventKey &&
+        std::ranges::any_of(batch.records(), &pb::LogRecord::is_snapshot)) {
+      protobuf::util::SerializeDelimitedToZeroCopyStream(CopyWithoutSnapshotRecords(batch),
+                                                         &stream);
+    } else {
+      protobuf::util::SerializeDelimitedToZeroCopyStream(batch, &stream);
+    }
     return page.size() < kLogPageSize;
   };
-  WL_RETURN_IF_ERROR(archive.VisitBatches({.sequences = sequences}, append_batch));
+  WL_RETURN_IF_ERROR(archive.VisitBatches(query, append_batch));
   return page;
 }
 
 // A page skips no batch that may yet be fetched, and is empty only at the end of the range or log.
-Result<std::string> SerializeCompletePage(AuditRecorder& recorder, SequenceRange sequences) {
+Result<std::string> SerializeCompletePage(AuditRecorder& recorder, BatchQuery query) {
   const AuditArchive& archive = recorder.WaitForArchive();
-  const uint64_t complete_end = recorder.FindCompleteEnd(sequences.begin);
-  WL_ASSIGN_OR_RETURN(
-      std::string page,
-      SerializeBatches(archive, {sequences.begin, std::min(sequences.end, complete_end)}));
-  if (page.size() >= kLogPageSize || sequences.end <= complete_end) return page;
-  WL_RETURN_IF_ERROR(recorder.WaitUntilComplete(sequences.begin));
-  sequences.end = std::min(sequences.end, recorder.FindCompleteEnd(sequences.begin));
-  return SerializeBatches(archive, sequences);
+  const auto [begin, end] = query.sequences;
+  query.sequences.end = std::min(end, recorder.FindCompleteEnd(begin));
+  WL_ASSIGN_OR_RETURN(std::string page, SerializeBatches(archive, query));
+  if (page.size() >= kLogPageSize || query.sequences.end == end) return page;
+  WL_RETURN_IF_ERROR(recorder.WaitUntilComplete(begin));
+  query.sequences.end = std::min(end, recorder.FindCompleteEnd(begin));
+  return SerializeBatches(archive, query);
 }
 
 Result<HttpResponse> ReadLogPage(AuditRecorder& recorder, bool is_local,
                                  const ServerRequest& request) {
   WL_ASSIGN_OR_RETURN(const auto after, FindIntegerParameter(request.target, "after"));
   WL_ASSIGN_OR_RETURN(const auto before, FindIntegerParameter(request.target, "before"));
-  const SequenceRange sequences{static_cast<uint64_t>(after.value_or(0)) + 1,
-                                static_cast<uint64_t>(before.value_or(INT64_MAX))};
+  BatchQuery query{.sequences = {static_cast<uint64_t>(after.value_or(0)) + 1,
+                                 static_cast<uint64_t>(before.value_or(INT64_MAX))}};
+  if (FindQueryParameter(request.target, "since")) query.key = kAnyEventKey;
+  WL_RETURN_IF_ERROR(ReadTimeParameter(request.target, "since", query.since));
+  WL_RETURN_IF_ERROR(ReadTimeParameter(request.target, "until", query.until));
   WL_ASSIGN_OR_RETURN(std::string page, is_local
-                                            ? SerializeBatches(recorder.WaitForArchive(), sequences)
-                                            : SerializeCompletePage(recorder, sequences));
+                                            ? SerializeBatches(recorder.WaitForArchive(), query)
+                                            : SerializeCompletePage(recorder, query));
   return MakeTextResponse("application/octet-stream", std::move(page));
 }
 

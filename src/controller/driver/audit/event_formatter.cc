@@ -1,11 +1,10 @@
 #include "controller/driver/audit/event_formatter.h"
 
-#include <fmt/chrono.h>
-
 #include "base/number_text.h"
 #include "controller/driver/audit/audit_keys.h"
 #include "controller/driver/status/status_format.h"
 #include "protocol/api_codec.h"
+#include "protocol/time_text.h"
 #include "protocol/tokens.h"
 
 namespace wavelength {
@@ -88,13 +87,11 @@ void EventFormatter::HandleBatch(const pb::LogBatch& batch) {
 json::object EventFormatter::DescribeEvent(const pb::LogBatch& batch, int record_index) const {
   const pb::LogRecord& record = batch.records(record_index);
   const EventSubject subject = GetEventSubject(record);
-  const Duration time(batch.unix_time_us());
-  json::object event{
-      {"time", fmt::format("{:%FT%T}.{:06}Z", fmt::gmtime(time / 1s), (time % 1s).count())},
-      {"shard", batch.shard()},
-      {"sequence", batch.sequence()},
-      {"index", record_index},
-      {"type", subject.type}};
+  json::object event{{"time", FormatUnixTime(Duration(batch.unix_time_us()))},
+                     {"shard", batch.shard()},
+                     {"sequence", batch.sequence()},
+                     {"index", record_index},
+                     {"type", subject.type}};
   if (subject.stream_id != 0) event["stream"] = FormatStreamId(subject.stream_id);
   if (!subject.viewer.empty()) event["viewer"] = subject.viewer;
   for (auto& field : DescribeRecord(record)) event[field.key()] = std::move(field.value());

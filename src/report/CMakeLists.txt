@@ -1,0 +1,1 @@
+wavelength_add_module(report MODULES base protocol)
