@@ -3,45 +3,68 @@
 ## Problem
 
 When a viewer's link fell from 50 to 3 Mb/s under a 6 Mb/s title, it stalled 18 times in 2 minutes, and every restart was in the top rendition.
+The target is no stall for a viewer with 4 s buffered, and the top rendition within 60 s of the link's recovery.
 
 ## Design
 
-`AccessMonitor` on the relay uses only the acknowledged offset, which the relay polls at each step anyway, so it needs nothing from the player.
+`AccessMonitor` on the relay uses only `TCP_INFO`, which the relay polls at each step anyway, so it needs nothing from the player.
 
-- A byte that is unacknowledged after two round trips, with an open window and steady progress, shows a busy link. After 1.1 s of that, the delivered rate is the link's.
-- Meanwhile the relay keeps only two steps of the link in the socket, so that the switch can come at an earlier keyframe.
-- The leader lowers the stream's best rendition for 25 s after each report. The limit is not logged, and the relay repeats it. The downgrade is an ordinary recorded change.
-- While a limit holds, the relay samples 240 ms after each write. A write that is still under way renews the limit, and one at 1.4 times the rate ends the renewals.
+- The rate is the bytes that were acknowledged, also selectively, divided by the socket's busy time. The kernel keeps that time, so a late relay does not distort it.
+  An interval in which the receive window limited the socket tells nothing. That excludes slow readers and starved viewers.
+- A backlog is a run of intervals of 200 ms with progress, a queue and a rate below the schedule's. A full socket is sampled when it becomes writable, so the first interval ends 200 ms after the write.
+- During a backlog the socket holds only 250 ms of the link. After 0.8 s plus four round trips, the relay reports the rate and writes nothing for 200 ms, so the leader can switch at the first keyframe after the sent offset.
+- For 8 s after a backlog the steps are 240 ms, because a step of 960 ms leaves the link idle while the viewer needs it most.
+- The leader limits the best rendition for 25 s after each report. The limit is not logged, but it is in the plan, so the relay of a failover renews it, and a relay that finds it missing after a takeover reports within a second.
+- Each write's busy time shows whether the link is still slow. Three writes in a row at 1.4 times the rate end the renewals.
+- The interval between a stream's reports doubles from 1 to 10 s. So 200,000 slow viewers would send 20,000 reports a second, of which only those that change a rendition cost a plan, 64 in a round.
+
+The first design, whose last commit is 6b15617e, timed the relay's own writes and needed an extra step after each.
 
 ## Measurements
 
-`simulate` on `regional`: 40 viewers with 16 MiB buffers and variable titles of 6 Mb/s. Their links fall from 50 to 3 Mb/s for 60 s. One seed.
+All on `regional` at `byte_scale` 1, with 16 MiB buffers, a keyframe every 2 s, and links that fall from 50 to 3 Mb/s. Viewers hold from 3 s of video up, because a relay writes every 960 ms.
+The *steady* title has groups of pictures of 4.5 to 7.5 Mb/s. The generated titles have a mean of 6 Mb/s, and scenes of over 12. The host's load average was 60 to 230 on 32 cores.
 
-| Build | Stalls | Viewers that stalled | Upgrades while the link was slow |
-|---|---|---|---|
-| Switch off | 534 | 39 | |
-| Three slow writes in a row renew a limit | 29 | 7 | 34 |
-| Any slow write renews it; each write's time is kept | 23 | 7 | 5 |
-| The same after unrelated changes of the planner, as is the first row | 30 | 6 | 3 |
+| Run | Viewers that stalled |
+|---|---|
+| `simulate`, generated titles, without the monitor | 100 of 100; 1,142 stalls |
+| The same with the first design | 20 of 100; 38 stalls, and 3,210 reports in 50 s |
+| With busy times and the growing report interval | 20; 36 stalls, and 736 reports |
+| With selective acknowledgements and the short steps | 16; 31 stalls. Seeds 2 and 3: 9 and 7 |
+| That build with a keyframe every second; with HLS players | 4, 4 and 9; 2, 5 and 4 |
+| That build with the steady title; with HLS players | 6, 8 and 8; none in three seeds |
+| `bench`, that build: generated titles; the steady title | 7 of 40; 3 of 80 |
+| `bench`, with 250 instead of 500 ms in the socket: the steady title, three seeds | 1, 0 and 1 of 80 |
+| The same with generated titles | 6 of 40; the last played the top rendition 41 s after the recovery |
 
-All 40 played the top rendition within 50 s of the recovery. On `rural` with healthy links, 40 viewers caused no report in 170 s.
+The simulated socket takes 512 KiB, which is 1.4 s of the slow link. A real one takes 256 KiB beyond what is in flight.
 
-**The target of no stall is missed.** Of four stalls that were traced, one was detected a second late. In the others, the socket already held 512 KiB,
-which is 1.4 s of the link, and the next unsent keyframe came too late.
+With a 1.2 Mb/s title and a link of half that, ffmpeg `-re`, mpv with and without its cache, and `wavelength play` were downgraded 1.2 to 2.2 s after the drop, and upgraded 22 to 24 s after the recovery.
+mpv and the library did not stall. ffmpeg's HLS reader was downgraded only at a later plan, because each segment fitted the socket at once.
+
+No stream was downgraded for its link in these runs:
+
+- Those players, and ffmpeg at 0.6 times the playback rate, for 40 s on `regional` and on `rural`.
+- 50 viewers of 6 Mb/s titles on `rural` for 70 s, with seeks. A quarter read at half speed, and 30% played HLS.
+- The same on `regional`, while first the load process and then all relays were stopped for 85% of 20 s.
+- 200 seeds of `--faults starvation`. Every drawn seed checks this.
+
+## The target is missed in busy scenes
+
+A relay cannot replace a group of pictures that it has begun to send. A group of 2 s at rate R takes 2 R / L on a link of rate L, so a viewer with B seconds buffered survives only R <= L (1 + B / 2):
+8.6 Mb/s for 4 s on this link. Each second until the switch costs more. Of the 10 viewers with 4 s buffered that stalled in the fourth row, three were in a group that had begun to arrive
+by the drop, and five in one that began within 2.5 s of it. One had a scene whose lowest rendition exceeds the link.
+
+Only the player can do better, by discarding the unplayed start of that group and locating at its keyframe, as an adaptive player abandons a segment. The library could,
+since it hands out frames at their decode times. It cannot tell this case from a plan that spends its buffer on purpose, so the leader would have to request it. That is not built.
 
 ## What failed
 
-| First version | Effect |
+| Version | Effect |
 |---|---|
 | The age of the oldest byte was taken from the last write | A full socket is written every 20 ms, so the backlog looked young, and detection took 2.6 s instead of 1.2 s |
 | A write that was acknowledged in time reset the evidence | Quiet scenes ended the limit, and viewers alternated between renditions |
 | The simulation delivered a write as one message | On a slow link that took over a second, and clients failed over |
-
-## Remaining steps
-
-`adapt_to_access_links` is off until steps 1 and 2 are done.
-
-1. Test stock players that read at their playback rate. Their windows are closed only at times, so they may look like slow links. `tcpi_rwnd_limited` would tell them apart.
-2. Let the testbed shape each viewer's link, and let drawn seeds change it. Only `simulate` accepts `viewers/access`.
-3. Reconnect a set-top client at its acknowledged offset, which discards the socket's bytes and gains a keyframe.
-4. A failover loses the measured rate, and so does a takeover until the next report. A stalled client's locate should apply the limit at once.
+| Only cumulative acknowledgements counted | A lost packet behind the queue looked like an outage and then like a fast link |
+| One fast write ended the renewals | 3 of 40 viewers were upgraded while their links were slow |
+| A backlog of 0.6 s instead of 0.8 s | 1 of 80 viewers of the steady title stalled, as with 0.8 s, and 5 of 500 seeds downgraded a healthy viewer |

@@ -477,7 +477,7 @@ void Planner::WritePlan(const StreamChange& change, pb::StreamPlan& plan) const 
   EncodePlan(stream, change.clock_mode, state.ledger.topology(), plan);
   if (stream.reservation.send && !stream.reservation.is_cache_fill()) {
     state.busy_scenes.WriteBusyScenes(stream, plan);
-    plan.set_monitors_access_link(state.ledger.config().adapt_to_access_links);
+    plan.set_access_limit_bps(state.replanner.GetAccessLimit(stream.id).count());
   }
   // A viewer that has lost its connection waits for its next frame.
   const bool is_interrupted = change.clock_mode == pb::CLOCK_RUNNING ||

@@ -13,7 +13,6 @@ void MapAdmissionConfig(TomlMapper& table, AdmissionConfig& config) {
   table.MapOptional("max_capacity_drop", config.max_capacity_drop, {0, 0.95});
   table.MapOptional("max_initial_rendition", config.max_initial_rendition, {0, 255});
   table.MapOptional("max_cache_fraction", config.max_cache_fraction, {0, 0.95});
-  table.MapOptional("adapt_to_access_links", config.adapt_to_access_links);
   table.MapOptional("max_cpu_load", config.max_cpu_load, {0, 1});
   table.MapOptional("min_streams_for_cpu_limit", config.min_streams_for_cpu_limit);
   table.MapOptional("default_queue_wait_s", config.default_queue_wait, {0, 3600});

@@ -36,10 +36,6 @@ struct AdmissionConfig {
   int max_initial_rendition = 0;
   // The fraction of a relay's buffer that may cache popular and pinned titles.
   double max_cache_fraction = 0.75;
-  // A stream whose viewer's own link is too slow gets a lower rendition instead of stalls. It is
-  // off because a player that reads at its playback rate may look like a slow link, which is
-  // untested. Turn it on for set-top clients on varying links; see journal/slow-access-links.md.
-  bool adapt_to_access_links = false;
   // A node gets no new streams while its pb::NodeMessage::cpu_load exceeds this. 1 is no limit.
   double max_cpu_load = 0.8;
   // A shard with fewer streams ignores max_cpu_load. They need about one core, so a high load then

@@ -59,7 +59,7 @@ Result<FaultTarget> ParseFaultTarget(const ClusterConfig& cluster, std::string_v
   if (text.starts_with(kLeaderPrefix)) {
     return FindControllers(cluster, text.substr(kLeaderPrefix.size()));
   }
-  if (text == "viewers/access") return FaultTarget{FaultTargetKind::kAccessLinks};
+  if (text == kAccessLinksTarget) return FaultTarget{FaultTargetKind::kAccessLinks};
   if (text.find('/') != std::string_view::npos) return ParseLink(cluster, text);
   if (FindConfigEntry(cluster.declared_links, "link", text)) {
     return FaultTarget{FaultTargetKind::kSharedLink};

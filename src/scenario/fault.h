@@ -46,6 +46,8 @@ struct Fault {
 };
 
 inline constexpr std::string_view kViewersPeer = "viewers";
+// The target of a set_capacity that gives each viewer a link of that rate.
+inline constexpr std::string_view kAccessLinksTarget = "viewers/access";
 
 enum class FaultTargetKind {
   kNodes,

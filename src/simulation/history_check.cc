@@ -6,6 +6,7 @@
 #include "checker/audit_index.h"
 #include "checker/checker.h"
 #include "checker/segment_playout.h"
+#include "protocol/access_limit.h"
 #include "simulation/fault_intervals.h"
 
 namespace wavelength {
@@ -142,6 +143,25 @@ bool HidesViewersFromControllers(const Fault& fault) {
   return fault.target.starts_with("relay") && (has_peer("controllers") || receives_nothing);
 }
 
+// The leader blames a viewer's link for a drop of its relay's egress until it knows of that drop,
+// which other faults can delay.
+void CheckAccessDowngrades(const SimulationPlan& plan, SimulatedWorld& world) {
+  const auto slows_viewers = [&](const Fault& fault) {
+    return fault.target == kAccessLinksTarget ||
+           (plan.has_overlapping_faults && fault.target.starts_with("relay") &&
+            fault.target.ends_with("/egress"));
+  };
+  if (std::ranges::any_of(plan.scenario.faults, slows_viewers)) return;
+  for (const auto& batch : world.log.batches()) {
+    for (const pb::LogRecord& record : batch->records()) {
+      if (record.stream().plan_option() != kSlowAccessPlanOption) continue;
+      return world.ReportViolation(
+          fmt::format("stream {:016x} was downgraded for its healthy access link",
+                      record.stream().stream_id()));
+    }
+  }
+}
+
 void CheckTargets(const Scenario& scenario, const HistoryReport& report, SimulatedWorld& world) {
   const auto check_duration = [&](std::string_view name, Duration duration, Duration limit) {
     if (duration > limit)
@@ -190,6 +210,7 @@ HistoryReport CheckRecordedHistory(const SimulationPlan& plan, History history,
       SupportsTimeBounds(plan.scenario.network) && report.suspended_count > 0) {
     world.ReportViolation(fmt::format("{} streams were suspended", report.suspended_count));
   }
+  if (SupportsTimeBounds(plan.scenario.network)) CheckAccessDowngrades(plan, world);
   if (plan.checks_targets) CheckTargets(plan.scenario, report, world);
   return report;
 }

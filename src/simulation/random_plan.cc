@@ -47,6 +47,7 @@ class PlanGenerator {
     if (!plan_.has_correlated_faults)
       scenario_.load->hls_fraction = ChooseOption({0.0, 0.0, 0.3, 1.0});
     scenario_.admission.segment_pause_timeout = 30s;
+    if (profile == kOverlapping && random_.DrawBernoulli(0.25)) DrawSlowAccessLinks();
     return std::move(plan_);
   }
 
@@ -157,6 +158,19 @@ class PlanGenerator {
     scenario_.topology.relay_buffer = ChooseOption({432_MiB, 512_MiB});
     scenario_.admission.max_cache_fraction = AdmissionConfig().max_cache_fraction;
     scenario_.load->max_position = ChooseOption({0.15, 0.9});
+  }
+
+  // The rates span those of a title's renditions.
+  void DrawSlowAccessLinks() {
+    const Duration last_repair_time = scenario_.duration - 5s;
+    const std::string target(kAccessLinksTarget);
+    for (Duration time = DrawDuration(0, 15); time < last_repair_time;
+         time += DrawDuration(2, 20)) {
+      scenario_.faults.push_back({time, FaultAction::kSetCapacity, target,
+                                  kMeanTitleRate.ScaleBy(random_.DrawUniform(0.3, 2))});
+    }
+    scenario_.faults.push_back({last_repair_time, FaultAction::kSetCapacity, target, 1_Gbps});
+    std::ranges::stable_sort(scenario_.faults, {}, &Fault::time);
   }
 
   // A store or node that is always slow is a lasting fault, to which the drawn ones add.

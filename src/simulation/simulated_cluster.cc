@@ -27,6 +27,7 @@ void StartReplacement(SimulatedWorld& world, const ViewerRequest& play) {
   const std::string name = fmt::format("viewer-{}-next{}", play.viewer, key);
   SimulatedHost& host = AddProcessHost<SetTopProcess>(world, name, kViewersPeer, play);
   world.viewer_hosts[key] = &host;
+  host.ingress.SetGoodput(world.access_goodput, world.clock.now());
   world.StartHost(host);
 }
 
@@ -104,11 +105,12 @@ void ExecuteViewerRequest(SimulatedWorld& world, ViewerRequest request) {
     const std::string name = host ? host->name() + "+" : fmt::format("viewer-{}", request.viewer);
     if (request.plays_hls) {
       host = &AddProcessHost<SegmentPlayerProcess>(world, name, kViewersPeer, request);
-      host->ingress.SetGoodput(world.access_goodput, world.clock.now());
-      return world.StartHost(*host);
+    } else if (request.is_slow) {
+      host = &AddProcessHost<StockPlayerProcess>(world, name, kViewersPeer, request);
+    } else {
+      host = &AddProcessHost<SetTopProcess>(world, name, kViewersPeer, request);
     }
-    host = request.is_slow ? &AddProcessHost<StockPlayerProcess>(world, name, kViewersPeer, request)
-                           : &AddProcessHost<SetTopProcess>(world, name, kViewersPeer, request);
+    host->ingress.SetGoodput(world.access_goodput, world.clock.now());
     return world.StartHost(*host);
   }
   if (host == nullptr) return;

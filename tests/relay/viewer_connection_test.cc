@@ -62,6 +62,23 @@ TEST_F(ViewerConnectionTest, ReusingABlockDoesNotChangeTheBytesWrittenFromIt) {
   EXPECT_TRUE(ReadUntilAcknowledged() == "5000\r\n" + media_ + "\r\n5000\r\n" + other_media);
 }
 
+TEST_F(ViewerConnectionTest, StatesADeliveryUnlessTheViewersWindowHasLimitedIt) {
+  WriteBody(media_);
+  Bytes delivered_size;
+  for (ViewerBacklog backlog{1_B}; backlog.unacknowledged_size > 0_B;) {
+    backlog = connection_->PollBacklog();
+    delivered_size += backlog.delivery.value().size;
+  }
+  EXPECT_GE(delivered_size, 20_KiB);
+
+  StreamBuffer buffer(allocator_);
+  const BufferRange range{&buffer, 0_B, buffer.Extend(64_KiB)};
+  while (!connection_->PollBacklog().is_window_closed) connection_->WriteBody(memory_, range);
+  connection_->WriteBody(memory_, range);
+  std::this_thread::sleep_for(50ms);  // Several ticks of the kernel's clock.
+  EXPECT_FALSE(connection_->PollBacklog().delivery);
+}
+
 TEST_F(ViewerConnectionTest, EndsTheBodyOnceAndBeforeItsAcknowledgement) {
   WriteBody(media_);
   connection_->EndBody();

@@ -5,7 +5,7 @@
 namespace wavelength {
 namespace {
 
-HistoryReport RunLinkDrop(bool adapts) {
+HistoryReport RunLinkDrop(double hls_fraction) {
   constexpr std::string_view kScenario = R"(
       duration_s = 110
       measurement_window_s = [108, 110]
@@ -24,18 +24,21 @@ HistoryReport RunLinkDrop(bool adapts) {
       pauses_per_hour = 0
       seeks_per_hour = 0)";
   SimulationPlan plan{ParseScenario(kScenario, {}).value()};
-  plan.scenario.admission.adapt_to_access_links = adapts;
+  plan.scenario.load->hls_fraction = hls_fraction;
   return RunSimulation(plan).value().report;
 }
 
 TEST(SlowAccessTest, DowngradesReplaceMostStallsAndUpgradesFollowTheRecovery) {
-  const HistoryReport report = RunLinkDrop(/*adapts=*/true);
-  const int64_t stall_count = report.violations.GetCount(ViolationKind::kStall);
-  EXPECT_LT(4 * stall_count,
-            RunLinkDrop(/*adapts=*/false).violations.GetCount(ViolationKind::kStall));
-  EXPECT_EQ(report.violations.GetTotalCount(), stall_count);
-  EXPECT_GE(report.downgrade_count, 10);
-  EXPECT_EQ(report.min_top_rendition_count, 10);
+  for (const double hls_fraction : {0.0, 1.0}) {
+    SCOPED_TRACE(hls_fraction);
+    const HistoryReport report = RunLinkDrop(hls_fraction);
+    // Without the downgrades, the set-top viewers stall 10 times.
+    const int64_t stall_count = report.violations.GetCount(ViolationKind::kStall);
+    EXPECT_LE(stall_count, 2);
+    EXPECT_EQ(report.violations.GetTotalCount(), stall_count);
+    EXPECT_GE(report.downgrade_count, 10);
+    EXPECT_EQ(report.min_top_rendition_count, 10);
+  }
 }
 
 }  // namespace

@@ -26,15 +26,17 @@ uint16_t SumIpHeader(const OffloadPacket& packet) {
 }
 
 // The sequence number is 0, and each payload byte is the index of its segment.
-OffloadPacket MakePacket(size_t segment_count) {
+OffloadPacket MakePacket(size_t segment_count, uint16_t port = 0) {
   OffloadPacket packet(kPayloadOffset);
   for (size_t index = 0; index < segment_count; ++index) {
     packet.insert(packet.end(), kSegmentSize, index);
   }
   const OffloadHeader offload{.segmentation_type = 1, .segment_size = kSegmentSize};
-  iphdr ip{.ihl = 5, .version = 4, .tot_len = htons(packet.size() - kIpOffset)};
+  iphdr ip{
+      .ihl = 5, .version = 4, .tot_len = htons(packet.size() - kIpOffset), .protocol = IPPROTO_TCP};
   tcphdr tcp{};
   tcp.doff = 5;
+  tcp.dest = port;
   std::memcpy(packet.data(), &offload, sizeof(offload));
   std::memcpy(&packet[kIpOffset], &ip, sizeof(ip));
   std::memcpy(&packet[kTcpOffset], &tcp, sizeof(tcp));
@@ -49,6 +51,21 @@ TEST(DelayQueueTest, ReleasesAPacketUnchangedAfterTheDelay) {
   EXPECT_FALSE(queue.TakeDuePacket(Instant(1029ms)));
   EXPECT_EQ(queue.TakeDuePacket(Instant(1030ms)), MakePacket(4));
   EXPECT_EQ(queue.GetNextDueTime(), Instant::max());
+}
+
+TEST(DelayQueueTest, ShapesEachConnectionByItselfAndDropsWhatExceedsItsQueue) {
+  constexpr Rate kRate = 1054_B / 10ms;  // A segment with its headers.
+  DelayQueue queue(30ms, 0, 1);
+  queue.AddPacket(MakePacket(40, /*port=*/1), Instant(), kRate);
+  queue.AddPacket(MakePacket(2, /*port=*/2), Instant(), kRate);
+  const auto count_due_segments = [&](Duration time) {
+    size_t count = 0;
+    while (const auto packet = queue.TakeDuePacket(Instant(time))) count += CountSegments(*packet);
+    return count;
+  };
+  EXPECT_EQ(count_due_segments(39ms), 0);
+  EXPECT_EQ(count_due_segments(51ms), 4);
+  EXPECT_NEAR(count_due_segments(1s), 9, 1);
 }
 
 TEST(DelayQueueTest, LosesSingleSegmentsOfAnOffloadedPacket) {

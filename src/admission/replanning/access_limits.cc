@@ -29,17 +29,25 @@ void AccessLimits::SetLimit(StreamId id, Rate rate) {
   }
   Limit& limit = limits_[id];
   expiries_.erase({limit.expiry, id});
-  limit = {rate, ledger_.now() + kAccessLimitLifetime};
+  limit.rate = rate;
+  limit.expiry = ledger_.now() + kAccessLimitLifetime;
   expiries_.emplace(limit.expiry, id);
 
   RestoreRenditions(stream);
   auto& [best, lowest] = stream.renditions;
   while (best < lowest && stream.GetCurveRate(best) > rate.ScaleBy(kMaxLinkFraction)) ++best;
   entry.is_degraded = IsDegraded(stream);
-  if (stream.reservation.rendition() < best) exceeding_ids_.push_back(id);
+  if (stream.reservation.rendition() < best && !std::exchange(limit.is_exceeding, true)) {
+    exceeding_ids_.push_back(id);
+  }
 }
 
-void AccessLimits::SelectStreams(std::vector<StreamId>& ids) {
+Rate AccessLimits::GetLimit(StreamId id) const {
+  const auto limit = limits_.find(id);
+  return limit == limits_.end() ? Rate() : limit->second.rate;
+}
+
+void AccessLimits::SelectStreams(std::vector<StreamId>& ids, size_t max_count) {
   while (!expiries_.empty() && expiries_.begin()->first <= ledger_.now()) {
     const StreamId id = expiries_.extract(expiries_.begin()).value().second;
     limits_.erase(id);
@@ -48,8 +56,13 @@ void AccessLimits::SelectStreams(std::vector<StreamId>& ids) {
     RestoreRenditions(*entry.stream);
     entry.is_degraded = IsDegraded(*entry.stream);
   }
-  for (const StreamId id : std::exchange(exceeding_ids_, {})) {
-    if (streams_.Find(id) != nullptr) ids.push_back(id);
+  for (; max_count > 0 && !exceeding_ids_.empty(); exceeding_ids_.pop_front()) {
+    const auto limit = limits_.find(exceeding_ids_.front());
+    if (limit == limits_.end()) continue;
+    limit->second.is_exceeding = false;
+    if (streams_.Find(limit->first) == nullptr) continue;
+    ids.push_back(limit->first);
+    --max_count;
   }
 }
 
@@ -61,15 +74,17 @@ bool AccessLimits::EnforceLimit(ReportedStream& reported) {
   if (!reported.CanChangeSchedule()) return true;
   // The relay is behind the schedule, so an earlier keyframe is still unsent.
   PlaybackPosition position = reported.position;
+  const Duration report_age = ledger_.now() + kAccessLimitLifetime - limit->second.expiry;
+  const Duration send_time = report_age < kAccessReportHoldTime / 2 ? 0s : kMaxCommitDelay;
   position.min_switch_offset =
-      std::min(position.min_switch_offset, position.offset + limit->second.rate * kMaxCommitDelay);
+      std::min(position.min_switch_offset, position.offset + limit->second.rate * send_time);
   for (const SendOptions& schedule :
        {SendOptions(), kDowngradeOptions, SendOptions{kMinGuardTime}}) {
     if (placer_.PlanRendition(stream, position, stream.renditions.best, {Priority::kUrgent},
                               schedule))
       continue;
     reported.RecordChange(pb::CAUSE_CAPACITY_DROP);
-    reported.change->plan_option = "slow_access_link";
+    reported.change->plan_option = kSlowAccessPlanOption;
     break;
   }
   return true;

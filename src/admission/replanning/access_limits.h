@@ -1,5 +1,6 @@
 #pragma once
 
+#include <deque>
 #include <map>
 #include <set>
 
@@ -17,8 +18,11 @@ class AccessLimits {
 
   // Takes the rate that the stream's relay has measured.
   void SetLimit(StreamId id, Rate rate);
-  // Ends the expired limits, and appends the streams that have just been found above theirs.
-  void SelectStreams(std::vector<StreamId>& ids);
+  // 0 if the stream has no limit.
+  Rate GetLimit(StreamId id) const;
+  // Ends the expired limits, and appends up to `max_count` streams that have been found above
+  // theirs, in the order of their reports.
+  void SelectStreams(std::vector<StreamId>& ids, size_t max_count);
   // Returns true if the stream exceeds its limit, whether or not a downgrade was possible.
   bool EnforceLimit(ReportedStream& reported);
 
@@ -26,6 +30,7 @@ class AccessLimits {
   struct Limit {
     Rate rate;
     LedgerTime expiry{};
+    bool is_exceeding = false;  // The stream is in exceeding_ids_.
   };
 
   Ledger& ledger_;
@@ -33,7 +38,7 @@ class AccessLimits {
   StreamPlacer& placer_;
   std::map<StreamId, Limit> limits_;
   std::set<std::pair<LedgerTime, StreamId>> expiries_;
-  std::vector<StreamId> exceeding_ids_;
+  std::deque<StreamId> exceeding_ids_;
 };
 
 }  // namespace wavelength

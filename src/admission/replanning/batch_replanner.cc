@@ -100,7 +100,7 @@ std::vector<StreamId> BatchReplanner::SelectStreams(size_t batch_size) {
     return ids.size() < kMaxSelectedPerCall;
   });
   renegotiator_.SelectStreams(batch_size, ids);
-  access_limits_.SelectStreams(ids);
+  access_limits_.SelectStreams(ids, kMaxSelectedPerCall);
   std::ranges::sort(ids);
   ids.erase(std::unique(ids.begin(), ids.end()), ids.end());
   return ids;

@@ -24,6 +24,7 @@ class BatchReplanner {
   std::vector<StreamChange> ReplanStreams(std::span<const StreamProgress> reports);
   void ClearIdleLinks(std::vector<StreamChange>& changes) { renegotiator_.ClearIdleLinks(changes); }
   void LimitAccessRate(StreamId id, Rate rate) { access_limits_.SetLimit(id, rate); }
+  Rate GetAccessLimit(StreamId id) const { return access_limits_.GetLimit(id); }
 
  private:
   // The headroom of each link that the upgrades selected so far are expected to take.

@@ -93,6 +93,7 @@ TcpSendState GetTcpSendState(int descriptor) {
   const Bytes min_window = 2_B * (1 << info.tcpi_snd_wscale);
   const Bytes window(info.tcpi_snd_wnd);
   const Bytes space = window - unacknowledged_size;
+  const Bytes sacked_size = Bytes(info.tcpi_snd_mss) * info.tcpi_sacked;
   return {.unacknowledged_size = unacknowledged_size,
           .is_window_closed = window < std::max(Bytes(info.tcpi_snd_mss), min_window) &&
                               info.tcpi_probes < kMaxUnansweredProbeCount,
@@ -100,7 +101,11 @@ TcpSendState GetTcpSendState(int descriptor) {
           .min_round_trip = Duration(std::min(info.tcpi_min_rtt, info.tcpi_rtt)),
           .acknowledgement_age = 1ms * info.tcpi_last_ack_recv,
           .is_window_retracted = window == 0_B && info.tcpi_unacked > 0,
-          .window_space = space < min_window ? std::min(space, 0_B) : space};
+          .window_space = space < min_window ? std::min(space, 0_B) : space,
+          .selectively_acknowledged_size = sacked_size,
+          .delivered_size = 1_B * info.tcpi_bytes_acked + sacked_size,
+          .busy_time = Duration(info.tcpi_busy_time),
+          .window_limited_time = Duration(info.tcpi_rwnd_limited)};
 }
 
 void PushUnsentBytes(int descriptor) { SetOption(descriptor, IPPROTO_TCP, TCP_NODELAY, 1); }

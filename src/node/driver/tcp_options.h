@@ -50,6 +50,11 @@ struct TcpSendState {
   // The peer has discarded bytes and closed its window, so TCP retransmits instead of probing.
   bool is_window_retracted = false;
   Bytes window_space;  // What the peer's window takes beyond the bytes written; can be negative.
+  Bytes selectively_acknowledged_size;  // Of unacknowledged_size.
+  // Totals of the connection.
+  Bytes delivered_size;            // Acknowledged, also selectively.
+  Duration busy_time{};            // With unacknowledged or unsent bytes.
+  Duration window_limited_time{};  // The part of busy_time in which the peer's window was full.
 };
 TcpSendState GetTcpSendState(int descriptor);
 

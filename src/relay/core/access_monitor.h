@@ -1,53 +1,62 @@
 #pragma once
 
 #include <optional>
-#include <vector>
 
 #include "relay/core/relay_effects.h"
 #include "relay/core/relay_plan.h"
 
 namespace wavelength {
 
-// Measures a viewer's own link from its acknowledgements, once that link delays the stream. A link
-// that keeps up is never measured. See journal/slow-access-links.md.
+// Measures a viewer's own link from the time for which its socket waited for the network, once that
+// link is slower than the stream's schedule. See journal/slow-access-links.md.
 class AccessMonitor {
  public:
-  // Forgets the writes and the backlog, as for a new connection. The measured rate remains.
-  void ResetConnection();
-  // `offset` is that of the first byte written.
-  void RecordWrite(Bytes offset, Instant now);
-  // Call it at each step, before the step's write.
-  void AddSample(Bytes sent_offset, const ViewerBacklog& backlog, Instant now);
+  // The shortest time over which a queue's rate is measured. It spans several acknowledgements.
+  static constexpr Duration kMinInterval = 200ms;
 
-  // Whether the link had a queue at the last sample. The stream then needs short steps.
-  bool has_backlog() const { return backlog_start_.has_value(); }
-  // Whether the link has been slow recently. Only a sample soon after a write shows if it still is.
-  bool IsWatching(Instant now) const { return now < watch_end_time_; }
+  // Forgets the queue of the previous connection. The measured rate remains.
+  void ResetConnection(Instant now);
+  // `limit` is the rate to which the leader limits the stream under a new plan, or 0.
+  void HandlePlan(Rate limit, Instant now);
+  // Call it at each step, before the step's write. `schedule_rate` is what the link must carry.
+  void AddSample(Bytes sent_offset, const ViewerBacklog& backlog, Rate schedule_rate, Instant now);
+
+  // Whether a full socket needs a step before it takes more bytes.
+  bool IsSampleDue(Instant now) const { return now - sample_time_ >= kMinInterval; }
+  // Whether the link is slower than the schedule. The socket then needs the shortest steps.
+  bool has_backlog() const { return backlog_.duration > 0s; }
+  // Whether it is so, or has just been.
+  bool NeedsShortSteps(Instant now) const { return now < short_step_end_time_; }
   // Bytes in the socket cannot be replaced by a lower rendition, so a slow link gets few of them.
-  Bytes max_send_offset() const { return max_send_offset_; }
+  Bytes max_send_offset() const { return sample_time_ < hold_end_time_ ? 0_B : max_send_offset_; }
   // Returns the link's rate if a report of it is due.
   std::optional<Rate> TakeReport(Instant now);
 
  private:
-  struct TimedOffset {
-    Instant time;
-    Bytes offset;
-  };
+  void LimitSocket(Bytes sent_offset, const ViewerBacklog& backlog);
+  void EndBacklog(Instant now);
+  // Adds interval_, which has ended with `backlog` in the socket, to backlog_.
+  void ExtendBacklog(Bytes sent_offset, const ViewerBacklog& backlog, Rate schedule_rate,
+                     Instant now);
+  // Compares reported_rate_ with the delivery of the last step's write.
+  void CheckRate(const ViewerBacklog& backlog, Instant now);
+  void ResetReportInterval();
 
-  // For a sample that finds a queue after another that has.
-  void MeasureBacklog(const TimedOffset& previous, const TimedOffset& sample);
-  // Compares rate_ with the delivery since `write`, which found the link idle.
-  void CheckRate(const TimedOffset& write, const TimedOffset& sample, const ViewerBacklog& backlog);
-
-  std::vector<TimedOffset> writes_;  // From that of the oldest unacknowledged byte on.
-  TimedOffset last_sample_{};        // Its acknowledged offset.
-  // The link has been busy since then, and each sample has found progress.
-  std::optional<TimedOffset> backlog_start_;
+  Instant sample_time_{};
+  Instant interval_start_time_{};
+  SocketDelivery interval_;  // Since interval_start_time_.
+  SocketDelivery backlog_;   // Of the consecutive earlier intervals that ended with a queue.
+  Bytes max_queued_size_;
   Bytes max_send_offset_ = kUnboundedOffset;
-  Rate rate_;
-  bool has_evidence_ = false;  // Of rate_, since the last report.
-  Instant next_report_time_ = Instant::min();
-  Instant watch_end_time_ = Instant::min();
+  Instant hold_end_time_ = Instant::min();
+  Instant short_step_end_time_ = Instant::min();
+
+  std::optional<Rate> unreported_rate_;
+  Rate reported_rate_;
+  int fast_write_count_ = 0;                 // Since the last one that was not faster than that.
+  Instant limit_end_time_ = Instant::min();  // Until then, slow writes renew reported_rate_.
+  Instant report_time_ = Instant::min();
+  Duration report_interval_{};
 };
 
 }  // namespace wavelength

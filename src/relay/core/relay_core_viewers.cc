@@ -57,7 +57,14 @@ void RelayCore::HandleViewerHeartbeat(StreamId id, Instant now) {
 
 void RelayCore::HandleViewerWritable(ViewerConnectionId viewer, Instant now) {
   const auto entry = stream_by_viewer_.find(effects_.GetSessionId(viewer));
-  if (entry != stream_by_viewer_.end()) sender_.EnqueueStream(streams_.at(entry->second), now);
+  if (entry == stream_by_viewer_.end()) return;
+  RelayStream& stream = streams_.at(entry->second);
+  // A slow link would otherwise get the rest of a long write before it is noticed.
+  if (stream.access().IsSampleDue(now)) {
+    PollViewer(stream, now);
+    if (stream.access().NeedsShortSteps(now)) steps_.ScheduleNextStep(stream, now);
+  }
+  sender_.EnqueueStream(stream, now);
 }
 
 void RelayCore::HandleViewerClosed(ViewerConnectionId viewer, Instant now, Duration silence_time) {
@@ -121,7 +128,6 @@ RelayStream& RelayCore::CreateRangeProbeStream(RelayStream& stream, Bytes end_of
   if (RelayStream* previous = FindStream(streams_, id)) EraseStream(*previous, now);
   RelayPlan plan = stream.plan();
   plan.is_range_probe = true;
-  plan.monitors_access_link = false;
   plan.clock_mode = pb::CLOCK_STARTS_ON_CONNECT;
   plan.send_schedule = TransferSchedule(end_offset);
   plan.fetch_schedule = TransferSchedule();

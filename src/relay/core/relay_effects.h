@@ -74,12 +74,28 @@ struct MediaWrite {
   bool is_last = false;  // The range ends the response.
 };
 
+// The bytes that a peer acknowledged, also selectively, and the time for which the socket had
+// unacknowledged ones.
+struct SocketDelivery {
+  Bytes size;
+  Duration duration{};
+
+  SocketDelivery& operator+=(const SocketDelivery& other) {
+    size += other.size;
+    duration += other.duration;
+    return *this;
+  }
+};
+
 struct ViewerBacklog {
   Bytes unacknowledged_size;
   // The viewer's host responds, and its receive buffer is full.
   bool is_window_closed = false;
   Duration round_trip{};           // Without queues; 0 if it is unknown.
   Duration acknowledgement_age{};  // Of the host's last segment, which may answer a window probe.
+  // Since the previous backlog. Absent if the viewer's receive window has limited it.
+  std::optional<SocketDelivery> delivery;
+  Bytes selectively_acknowledged_size;  // The part of unacknowledged_size that has arrived.
 };
 
 // The actions of a RelayCore. No method may call back into the core.

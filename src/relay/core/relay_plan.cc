@@ -101,7 +101,7 @@ std::optional<RelayPlan> RelayPlan::Parse(const pb::StreamPlan& plan, Instant ar
       .initial_guard = GetInitialGuard(plan),
       .is_stock_player = plan.is_stock_player(),
       .is_paused_by_call = plan.is_paused_by_call(),
-      .monitors_access_link = plan.monitors_access_link(),
+      .access_limit = Rate(std::max<int64_t>(plan.access_limit_bps(), 0)),
       .segment_offsets = std::move(*segment_offsets),
       .first_segment_index = plan.first_segment_index(),
       .segment_times = ParseSegmentTimes(plan),

@@ -51,7 +51,7 @@ struct RelayPlan {
   InitialGuard initial_guard;
   bool is_stock_player = false;
   bool is_paused_by_call = false;
-  bool monitors_access_link = false;
+  Rate access_limit;
   // The stream offset at which each segment starts, and then end_offset. Empty unless the viewer
   // requests segments.
   std::vector<Bytes> segment_offsets;

@@ -67,7 +67,7 @@ void RelayStream::ActivatePlan(RelayPlan plan, Instant now) {
   window_.Truncate(plan_.splice_map.FindFirstDifference(plan.splice_map));
   plan_ = std::move(plan);
   origins_.SelectPrimary();
-  if (!plan_.monitors_access_link) access_.ResetConnection();
+  access_.HandlePlan(plan_.access_limit, now);
   off_plan_report_time_ = has_viewer_returned_ ? now : Instant::max();
   ApplyClockMode(now);
 
@@ -113,7 +113,7 @@ void RelayStream::AttachViewer(ViewerConnectionId id, const MediaRequest& reques
   if (!keeps_window && !plan_.is_range_probe) restart_time_ = restart_limiter_.ScheduleRestart(now);
   window_.Seek(request.offset);
   send_pacer_.HandleConnection(now);
-  access_.ResetConnection();
+  access_.ResetConnection(now);
   origins_.ClearRefusals();
   advance_time_ = now;
   if (clock_state_ == ClockState::kPaused) return RecordViewerReturn(now);
@@ -136,10 +136,15 @@ void RelayStream::RecordViewerReturn(Instant now) {
   MarkOffPlan(now);
 }
 
+Rate RelayStream::GetScheduleRate(Instant now) const {
+  const TransferSchedule& schedule = plan_.send_schedule;
+  const Duration clock = clock_.Read(now);
+  return (schedule.GetOffset(clock + kFullGuardTime) - schedule.GetOffset(clock)) / kFullGuardTime;
+}
+
 ViewerStatus RelayStream::UpdateViewer(const ViewerBacklog& backlog, Instant now) {
-  if (plan_.monitors_access_link) {
-    access_.AddSample(window_.sent_offset(), backlog, now);
-  }
+  const bool has_queue = backlog.unacknowledged_size > 0_B && clock_state_ == ClockState::kRunning;
+  access_.AddSample(window_.sent_offset(), backlog, has_queue ? GetScheduleRate(now) : Rate(), now);
   if (viewer_.Update(backlog, now)) {
     if (std::exchange(is_viewer_blocked_, false) && !plan_.is_paused_by_call)
       RecordViewerReturn(now);

@@ -109,6 +109,8 @@ class RelayStream {
   // `max_lag` past that.
   void LimitLag(Duration max_lag, Instant now);
   ViewerStatus HandleClosedWindow(Instant now);
+  // The mean rate of the send schedule for as long as a full guard time lasts.
+  Rate GetScheduleRate(Instant now) const;
   Duration ReadFetchClock(Instant now) const;
   // GetResponseEnd, or the lower offset at which the viewer is kOutgrown.
   Bytes GetConnectionEnd() const;
@@ -123,7 +125,7 @@ class RelayStream {
   SendPacer send_pacer_;
   FillMonitor fill_{plan_, window_};  // Unused unless the plan is a cache fill.
   OriginChoice origins_{plan_};
-  AccessMonitor access_;  // Gets no sample unless the plan has monitors_access_link.
+  AccessMonitor access_;
 
   StreamClock clock_;
   ClockState clock_state_ = ClockState::kPaused;

@@ -77,7 +77,9 @@ void StepScheduler::ScheduleNextStep(RelayStream& stream, Instant now) {
   int tick_count = guard_time >= kMinGuardTimeForLongestInterval ? kPhaseCount : kPhaseCount / 2;
   // A new plan can start behind the bytes that have been sent since. A step without a write must
   // not double the viewer's wait.
-  if (stream.IsAheadOfSchedule() || stream.access().has_backlog()) tick_count = kPhaseCount / 4;
+  if (stream.IsAheadOfSchedule() || stream.access().NeedsShortSteps(now))
+    tick_count = kPhaseCount / 4;
+  if (stream.access().has_backlog()) tick_count = kPhaseCount / 8;
   while (tick_count > kMinIntervalTickCount &&
          (kTick * tick_count * kGuardToIntervalRatio > guard_time ||
           ComputeRequiredGuardTime(stream.viewer().round_trip(), kTick * tick_count) >

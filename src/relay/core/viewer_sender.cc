@@ -18,8 +18,7 @@ void ViewerSender::HandleStep(RelayStream& stream, Instant now) {
     EnqueueStream(stream, now);
   }
   is_delayed = is_incomplete;
-  stream.queue_state().needs_extra_step =
-      is_incomplete || IsLinkBusy(now) || stream.access().IsWatching(now);
+  stream.queue_state().needs_extra_step = is_incomplete || IsLinkBusy(now);
 }
 
 void ViewerSender::HandleFetched(RelayStream& stream, Instant now) {
@@ -27,8 +26,7 @@ void ViewerSender::HandleFetched(RelayStream& stream, Instant now) {
   if (!is_delayed) return;
   EnqueueStream(stream, now);
   is_delayed = stream.window().GetAvailableEnd(stream.plan()) < stream.GetSendTarget();
-  stream.queue_state().needs_extra_step =
-      is_delayed || IsLinkBusy(now) || stream.access().IsWatching(now);
+  stream.queue_state().needs_extra_step = is_delayed || IsLinkBusy(now);
 }
 
 void ViewerSender::EnqueueStream(RelayStream& stream, Instant now) {
@@ -71,7 +69,6 @@ void ViewerSender::WriteNextRange(RelayStream& stream, Bytes max_size, Instant n
   if (!write) return;
   write->is_last = window.sent_offset() + write->range.size >= stream.GetResponseEnd();
   stream.viewer().RecordWrite(now);
-  if (stream.plan().monitors_access_link) stream.access().RecordWrite(window.sent_offset(), now);
   const Bytes size = effects_.WriteToViewer(stream.viewer().id(), *write);
   window.Seek(window.sent_offset() + size);
   resources_.egress_pacer().ConsumeBytes(size, now);

@@ -35,6 +35,16 @@ Duration ChooseRetransmissionTimeoutLimit(const TcpSendState& state) {
   return is_probing ? 1s : kDefaultRetransmissionTimeoutLimit;
 }
 
+// A viewer that reads slowly limits nearly all of the busy time, and a slow link none of it.
+std::optional<SocketDelivery> MeasureDelivery(const TcpSendState& start, const TcpSendState& end) {
+  constexpr int kMinBusyToLimitedRatio = 10;
+  const Duration busy_time = end.busy_time - start.busy_time;
+  if ((end.window_limited_time - start.window_limited_time) * kMinBusyToLimitedRatio > busy_time) {
+    return std::nullopt;
+  }
+  return SocketDelivery{std::max(end.delivered_size - start.delivered_size, 0_B), busy_time};
+}
+
 }  // namespace
 
 ViewerConnection::ViewerConnection(StreamSocket socket, const Options& options, TrafficMeter& meter,
@@ -48,6 +58,7 @@ ViewerConnection::ViewerConnection(StreamSocket socket, const Options& options, 
   SetResetOnClose(descriptor(), true);
   // An empty socket sends no window probes, so only a keepalive repairs a lost window update.
   EnableTcpKeepalive(descriptor(), options.writes_within_window ? 1s : 3s);
+  if (is_persistent()) polled_state_ = GetTcpSendState(descriptor());
 }
 
 ViewerConnection::~ViewerConnection() {
@@ -275,7 +286,12 @@ ViewerBacklog ViewerConnection::PollBacklog() {
     if (state.is_window_retracted && state.acknowledgement_age >= kRetractedWindowTimeout)
       is_window_closed = false;
   }
-  return {size, is_window_closed, state.min_round_trip, state.acknowledgement_age};
+  return {size,
+          is_window_closed,
+          state.min_round_trip,
+          state.acknowledgement_age,
+          MeasureDelivery(std::exchange(polled_state_, state), state),
+          state.selectively_acknowledged_size};
 }
 
 }  // namespace wavelength

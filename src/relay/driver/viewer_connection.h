@@ -102,6 +102,7 @@ class ViewerConnection {
   Options options_;
   HttpHeaders call_fields_;  // Until the response has begun.
   Duration retransmission_timeout_limit_ = kDefaultRetransmissionTimeoutLimit;
+  TcpSendState polled_state_;
   Bytes window_space_;  // A lower bound, in bytes before encryption.
   bool awaits_window_ = false;
   Instant write_time_;  // Only with Options::writes_within_window.

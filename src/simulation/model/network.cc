@@ -87,6 +87,13 @@ Bytes SimulatedNetwork::GetUnacknowledgedSize(SocketId socket) {
                   sender->queue.GetUnacknowledgedSize());
 }
 
+TcpFlow::Delivery SimulatedNetwork::TakeDelivery(SocketId socket) {
+  Socket* sender = FindOpenSocket(socket);
+  if (sender == nullptr) return {};
+  AdvanceQueue(socket, *sender);
+  return sender->queue.TakeDelivery();
+}
+
 const SimulatedHost* SimulatedNetwork::FindPeer(SocketId socket) const {
   const auto entry = sockets_.find(socket);
   return entry != sockets_.end() && entry->second.is_open ? entry->second.peer : nullptr;

@@ -35,6 +35,8 @@ class SimulatedNetwork {
   void ResetAll(const SimulatedHost& host);
 
   Bytes GetUnacknowledgedSize(SocketId socket);
+  // See TcpFlow::TakeDelivery.
+  TcpFlow::Delivery TakeDelivery(SocketId socket);
   // The time since a message last arrived at the host of `socket`, which must be open.
   Duration GetReceiveIdleTime(SocketId socket) const {
     return clock_.now() - sockets_.at(socket).receive_time;

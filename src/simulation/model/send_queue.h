@@ -27,6 +27,7 @@ class SendQueue : private TcpFlow::Channel {
 
   // As of the last Advance.
   Bytes GetUnacknowledgedSize() const { return flow_.GetUnacknowledgedSize(); }
+  TcpFlow::Delivery TakeDelivery() { return flow_.TakeDelivery(now_); }
   const Route& route() const { return route_; }
 
   std::list<Segment> segments;  // In the order of arrival.

@@ -57,8 +57,12 @@ Duration TcpFlow::Advance(Duration now, Channel& channel) {
       HandleTimeout(now, channel);
     } else {
       HandleAcknowledgement(time);
+      if (busy_start_ && bursts_in_flight_.empty() && GetAcknowledgedOffset() >= busy_end_offset_)
+        delivery_.busy_time += time - *std::exchange(busy_start_, std::nullopt);
     }
   }
+  if (std::exchange(busy_end_offset_, written_offset_) < written_offset_ && !busy_start_)
+    busy_start_ = now;
   TransmitWindow(now, channel);
   const bool is_complete = sent_offset_ == written_offset_ && missing_offsets_.empty();
   return is_complete ? Duration::max() : GetNextEventTime();
@@ -73,6 +77,14 @@ void TcpFlow::DiscardUnacknowledged() {
 }
 
 Bytes TcpFlow::GetUnacknowledgedSize() const { return written_offset_ - GetAcknowledgedOffset(); }
+
+TcpFlow::Delivery TcpFlow::TakeDelivery(Duration now) {
+  if (busy_start_) delivery_.busy_time += now - std::exchange(*busy_start_, now);
+  Bytes size = sent_offset_ - GetAcknowledgedOffset() - flight_size_;
+  for (const Burst& burst : retransmission_queue_) size -= burst.size;
+  delivery_.selectively_acknowledged_size = size;
+  return std::exchange(delivery_, {});
+}
 
 Bytes TcpFlow::GetAcknowledgedOffset() const {
   Bytes offset = sent_offset_;
@@ -107,6 +119,7 @@ void TcpFlow::HandleAcknowledgement(Duration time) {
   const Bytes size = bursts_in_flight_.front().size;
   bursts_in_flight_.pop_front();
   flight_size_ -= size;
+  delivery_.size += size;
   if (reveals_loss && !was_recovering) {
     window_.HandleLoss();
     recovery_end_offset_ = sent_offset_;

@@ -29,6 +29,14 @@ class TcpFlow {
     Duration acknowledgement_time;
   };
 
+  struct Delivery {
+    // Since the previous TakeDelivery: the bytes acknowledged, also selectively, and the time with
+    // unacknowledged bytes.
+    Bytes size;
+    Duration busy_time{};
+    Bytes selectively_acknowledged_size;  // At present.
+  };
+
   class Channel {
    public:
     virtual ~Channel() = default;
@@ -49,6 +57,8 @@ class TcpFlow {
 
   // As of the last Advance.
   Bytes GetUnacknowledgedSize() const;
+  // `now` is that of the last Advance.
+  Delivery TakeDelivery(Duration now);
 
  private:
   struct Burst {
@@ -84,6 +94,10 @@ class TcpFlow {
   Duration peak_flight_time_{};
   Duration send_time_;    // Of the last burst.
   Duration timer_start_;  // The last transmission or acknowledgement.
+  // The flow has had unacknowledged bytes from busy_start_ on, until busy_end_offset_ is reached.
+  std::optional<Duration> busy_start_;
+  Bytes busy_end_offset_;
+  Delivery delivery_;  // Its busy_time ends at busy_start_.
   int timeout_count_ = 0;
   bool has_probed_ = false;
   std::list<Burst> bursts_in_flight_;  // In the order of transmission.

@@ -172,8 +172,11 @@ Bytes RelayProcess::WriteToViewer(ViewerConnectionId viewer, const MediaWrite& w
 
 ViewerBacklog RelayProcess::GetViewerBacklog(ViewerConnectionId viewer) {
   const SimulatedHost* peer = world().network.FindPeer(viewer);
-  return {world().network.GetUnacknowledgedSize(viewer), peer != nullptr && peer->is_paused(),
-          world().topology.profile().access_round_trip};
+  const TcpFlow::Delivery delivery = world().network.TakeDelivery(viewer);
+  return {
+      world().network.GetUnacknowledgedSize(viewer),     peer != nullptr && peer->is_paused(),
+      world().topology.profile().access_round_trip,      /*acknowledgement_age=*/0s,
+      SocketDelivery{delivery.size, delivery.busy_time}, delivery.selectively_acknowledged_size};
 }
 
 void RelayProcess::CloseViewer(ViewerConnectionId viewer, bool is_complete) {

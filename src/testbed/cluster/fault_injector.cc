@@ -55,10 +55,6 @@ Status FaultInjector::ApplyFault(const Fault& fault, const FaultTarget& target) 
 }
 
 Status FaultInjector::ApplyToNetwork(const Fault& fault, const FaultTarget& target) {
-  if (target.kind == FaultTargetKind::kAccessLinks) {
-    return MakeInvalidArgument("target = \"{}\": only simulate models viewers' links",
-                               fault.target);
-  }
   ShapedNetwork* network = cluster_.network();
   if (network == nullptr) {
     return MakeInvalidArgument(

@@ -68,6 +68,10 @@ Duration DelayLine::GetMaxLateness() const {
   return lateness;
 }
 
+void DelayLine::SetConnectionRate(Rate rate) {
+  for (Worker& worker : workers_) worker.connection_rate = rate;
+}
+
 void DelayLine::Worker::Run(const std::stop_token& stop) {
   ::pthread_setname_np(::pthread_self(), "delay-line");
   ::setpriority(PRIO_PROCESS, ::gettid(), kNiceValue);  // Refused without privileges.
@@ -97,10 +101,11 @@ void DelayLine::Worker::Run(const std::stop_token& stop) {
 bool DelayLine::Worker::ReadPackets(Direction& direction, std::span<uint8_t> buffer) {
   // On average a packet has waited for half of an interval, and will leave as much too late.
   const Instant arrival_time = ReadClock() - kPollInterval;
+  const Rate rate = &direction == directions.data() ? connection_rate.load() : Rate();
   for (int count = 0; count < kMaxReadCount; ++count) {
     const ssize_t size = ::read(direction.input.get(), buffer.data(), buffer.size());
     if (size <= 0) return false;
-    direction.queue.AddPacket(buffer.first(size), arrival_time);
+    direction.queue.AddPacket(buffer.first(size), arrival_time, rate);
   }
   return true;
 }

@@ -30,6 +30,8 @@ class DelayLine {
 
   // The longest time by which a packet has left late, for lack of CPU time. Thread-safe.
   Duration GetMaxLateness() const;
+  // Limits each TCP connection that enters the first namespace's device to `rate`. Thread-safe.
+  void SetConnectionRate(Rate rate);
 
  private:
   struct Direction {
@@ -43,6 +45,7 @@ class DelayLine {
 
     std::vector<Direction> directions;
     std::atomic<Duration> max_lateness{};
+    std::atomic<Rate> connection_rate{};  // Of the first direction; 0 is no limit.
     std::jthread thread;
   };
 

@@ -1,5 +1,6 @@
 #include "testbed/network/offload_packet.h"
 
+#include <net/ethernet.h>
 #include <netinet/ip.h>
 #include <netinet/tcp.h>
 
@@ -45,6 +46,20 @@ size_t CountSegments(std::span<const uint8_t> packet) {
   const PacketHeaders headers(packet);
   const size_t segment_size = headers.offload.segment_size;
   return (packet.size() - headers.payload_offset + segment_size - 1) / segment_size;
+}
+
+std::optional<ConnectionKey> FindConnectionKey(std::span<const uint8_t> packet) {
+  if (ReadStruct<iphdr>(packet, sizeof(OffloadHeader)).protocol != IPPROTO_TCP) return std::nullopt;
+  const PacketHeaders headers(packet);
+  const uint32_t addresses = ntohl(headers.ip.saddr) << 16 | (ntohl(headers.ip.daddr) & 0xffff);
+  return ConnectionKey{addresses} << 32 | ConnectionKey{headers.tcp.source} << 16 |
+         headers.tcp.dest;
+}
+
+Bytes ComputeWireSize(std::span<const uint8_t> packet) {
+  const size_t header_size = PacketHeaders(packet).payload_offset - sizeof(OffloadHeader);
+  const size_t payload_size = packet.size() - sizeof(OffloadHeader) - header_size;
+  return 1_B * (payload_size + CountSegments(packet) * (ETHER_HDR_LEN + header_size));
 }
 
 OffloadPacket ExtractSegments(std::span<const uint8_t> packet, size_t first_index,

@@ -1,8 +1,11 @@
 #pragma once
 
 #include <cstdint>
+#include <optional>
 #include <span>
 #include <vector>
+
+#include "base/units.h"
 
 namespace wavelength {
 
@@ -20,7 +23,14 @@ struct OffloadHeader {
 // An OffloadHeader and an IPv4 packet. A TCP packet can stand for several segments on the wire.
 using OffloadPacket = std::vector<uint8_t>;
 
+// The low halves of both addresses, and both ports. Unique in the testbed's subnets.
+using ConnectionKey = uint64_t;
+
 size_t CountSegments(std::span<const uint8_t> packet);
+// Absent unless the packet is TCP.
+std::optional<ConnectionKey> FindConnectionKey(std::span<const uint8_t> packet);
+// The size of all segments in Ethernet frames, as a `tc` shaper counts it.
+Bytes ComputeWireSize(std::span<const uint8_t> packet);
 
 // Returns the packet of the segments [first_index, end_index) of a packet with several.
 OffloadPacket ExtractSegments(std::span<const uint8_t> packet, size_t first_index,

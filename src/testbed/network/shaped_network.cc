@@ -1,5 +1,7 @@
 #include "testbed/network/shaped_network.h"
 
+#include <algorithm>
+
 #include "base/parallel_for.h"
 #include "node/driver/tcp_options.h"
 #include "scenario/scenario_cluster.h"
@@ -84,7 +86,10 @@ Result<std::unique_ptr<ShapedNetwork>> ShapedNetwork::Create(const Scenario& sce
   WL_RETURN_IF_ERROR(network->AddHosts());
   WL_RETURN_IF_ERROR(network->ConfigureRouter());
   WL_RETURN_IF_ERROR(network->ConfigureHosts());
-  if (scenario.network.HasDelayOrLoss()) WL_RETURN_IF_ERROR(network->AddViewerNamespace());
+  if (scenario.network.HasDelayOrLoss() ||
+      std::ranges::count(scenario.faults, kAccessLinksTarget, &Fault::target) > 0) {
+    WL_RETURN_IF_ERROR(network->AddViewerNamespace());
+  }
   WL_RETURN_IF_ERROR(ConfigureViewerAddresses(network->GetViewerNamespace()));
   WL_RETURN_IF_ERROR(network->EnableCatchUp());
   return network;
@@ -268,6 +273,15 @@ Status ShapedNetwork::ConfigureHost(const Host& host, Bytes max_packet_size) con
 }
 
 Status ShapedNetwork::SetLinkRate(const std::string& link, Rate rate) const {
+  if (link == kAccessLinksTarget) {
+    if (!viewers_) {
+      return MakeInvalidArgument(
+          "target = \"{}\" needs a scenario with such a fault, or with delay or loss in [network]",
+          link);
+    }
+    delay_lines_.back()->SetConnectionRate(std::max(rate, 1_kbps));
+    return {};
+  }
   const Shaper& shaper = shapers_.at(link);
   return shaper.network_namespace->RunScript(
       "tc", FormatShaperChange(shaper.device, rate, idle_filler_ != nullptr));

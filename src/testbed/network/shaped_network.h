@@ -40,7 +40,7 @@ class ShapedNetwork {
     return hosts_.at(host).network_namespace.descriptor();
   }
 
-  // `link` is "NODE/egress", "RELAY/ingress" or the name of a shared link.
+  // `link` is "NODE/egress", "RELAY/ingress", kAccessLinksTarget or the name of a shared link.
   Status SetLinkRate(const std::string& link, Rate rate) const;
 
   // See DelayLine::GetMaxLateness.
@@ -77,10 +77,10 @@ class ShapedNetwork {
   NetworkProfile profile_;
   uint64_t seed_;
   NetworkNamespace router_;
-  std::optional<NetworkNamespace> viewers_;  // Absent if the network has no delay or loss.
+  std::optional<NetworkNamespace> viewers_;  // Absent if no delay line is needed.
   std::map<std::string, Host> hosts_;
-  std::map<std::string, Shaper> shapers_;  // By the name of the link.
-  std::vector<std::unique_ptr<DelayLine>> delay_lines_;
+  std::map<std::string, Shaper> shapers_;                // By the name of the link.
+  std::vector<std::unique_ptr<DelayLine>> delay_lines_;  // The last is that of viewers_.
   std::set<std::string> isolated_nodes_;
   std::unique_ptr<std::jthread> idle_filler_;  // Null in a large network.
 };
