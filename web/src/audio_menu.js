@@ -2,6 +2,7 @@
 
 import { getElement } from "./dom.js";
 import { formatLanguage } from "./format.js";
+import { needsNativeHls } from "./native_hls_session.js";
 
 /** @type {Record<string, string | undefined>} */
 const ROLE_SUFFIXES = {
@@ -28,6 +29,7 @@ export function fillAudioMenu(title, selectedLabel) {
   const menu = getElement("select", "audio");
   menu.replaceChildren(...labels.map((label) => new Option(label)));
   menu.selectedIndex = Math.max(0, labels.indexOf(selectedLabel ?? ""));
-  menu.hidden = labels.length < 2;
+  const video = getElement("video", "video");
+  menu.hidden = labels.length < 2 || (needsNativeHls(video) && !video.audioTracks);
   return menu;
 }

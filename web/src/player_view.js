@@ -5,6 +5,7 @@ import { fillAudioMenu } from "./audio_menu.js";
 import { getBookmarkKey, loadBookmark, saveBookmark } from "./bookmarks.js";
 import { fetchJson } from "./controllers.js";
 import { getElement } from "./dom.js";
+import { NativeHlsSession, needsNativeHls } from "./native_hls_session.js";
 import { SeekBar } from "./seek_bar.js";
 import { StreamSession } from "./stream_session.js";
 import { SubtitleMenu } from "./subtitles.js";
@@ -28,7 +29,7 @@ export class PlayerView {
   #seekBar;
   #audioMenu;
   #subtitles;
-  /** @type {StreamSession | undefined} */
+  /** @type {StreamSession | NativeHlsSession | undefined} */
   #session;
   /** Where a new session starts. */
   #positionSeconds;
@@ -85,9 +86,9 @@ export class PlayerView {
       this.#positionSeconds = 0;
       this.#refreshControls();
     };
-    video.onerror = () => this.#stopSession(explainError(new Error(video.error?.message)));
     this.#audioMenu.onchange = () => this.#session?.setAudioTrack(this.#audioMenu.selectedIndex);
-    getElement("button", "full-quality").onclick = () => this.#session?.setRateLimit(undefined);
+    getElement("button", "full-quality").onclick = () =>
+      this.#getOwnPlayer()?.setRateLimit(undefined);
     const volumeBar = getElement("input", "volume");
     volumeBar.oninput = () => (video.volume = volumeBar.valueAsNumber);
     getElement("button", "fullscreen").onclick = () =>
@@ -102,12 +103,18 @@ export class PlayerView {
   }
 
   #canPause() {
-    return Boolean(this.#session?.playback && !this.#session.queueDeadline);
+    return Boolean(this.#session?.isAdmitted() && !this.#session.queueDeadline);
+  }
+
+  /** Only the page's own player knows the rendition and limits the rate. */
+  #getOwnPlayer() {
+    return this.#session instanceof StreamSession ? this.#session : undefined;
   }
 
   #startSession() {
     this.#stopMessage = "";
-    this.#session = new StreamSession(video, {
+    const Session = needsNativeHls(video) ? NativeHlsSession : StreamSession;
+    this.#session = new Session(video, {
       title: this.#title,
       identity: this.#identity,
       positionSeconds: this.#positionSeconds,
@@ -171,8 +178,8 @@ export class PlayerView {
   #refreshControls() {
     const session = this.#session;
     this.#seekBar.showPosition(this.#getPositionSeconds());
-    getElement("span", "quality").hidden = !session?.playback?.download.rendition;
-    getElement("button", "full-quality").hidden = !session?.rateLimit;
+    getElement("span", "quality").hidden = !this.#getOwnPlayer()?.playback?.download.rendition;
+    getElement("button", "full-quality").hidden = !this.#getOwnPlayer()?.rateLimit;
     const activeLabel = session?.isPaused ? "Play" : "Pause";
     playButton.textContent = !session ? "Play" : this.#canPause() ? activeLabel : "Cancel";
 

@@ -12,6 +12,8 @@ const MEDIA_PATH = "v1/media/";
 
 /** The base URLs of the region's relays, in this page's random order. @type {string[]} */
 let regionUrls = [];
+/** Likewise, of its fallback regions. @type {string[]} */
+let fallbackUrls = [];
 /** By base URL, the performance.now() of a relay's last failure. @type {Map<string, number>} */
 const failureTimes = new Map();
 
@@ -21,14 +23,23 @@ const failureTimes = new Map();
  * @param {string | undefined} region @param {AbortSignal} signal
  */
 export async function discoverRelays(region, signal) {
-  regionUrls = [];
+  regionUrls = fallbackUrls = [];
   const listRelays = () => fetchJson(buildUrl("v1/relays", { region }), { signal });
   const reply = await retryOperation(listRelays, isFault, signal).catch(() => ({ relays: [] }));
   if (signal.aborted) return;
-  for (const { url } of reply.relays) {
-    regionUrls.splice(Math.floor(Math.random() * (regionUrls.length + 1)), 0, `${url}/`);
-  }
+  regionUrls = shuffleBaseUrls(reply.relays);
+  fallbackUrls = shuffleBaseUrls(reply.fallback_relays ?? []);
   new CallRoute().preconnectToRelay();
+}
+
+/** @param {{url: string}[]} relays */
+function shuffleBaseUrls(relays) {
+  /** @type {string[]} */
+  const urls = [];
+  for (const { url } of relays) {
+    urls.splice(Math.floor(Math.random() * (urls.length + 1)), 0, `${url}/`);
+  }
+  return urls;
 }
 
 /** @param {string} baseUrl */
@@ -76,9 +87,18 @@ async function sendToRelay(baseUrl, path, { signal, holdMs = 0, ...options }) {
   }
 }
 
-/** Where the calls of one stream go: its relay, its backup relay, and then a controller. */
+/** @param {string[]} urls */
+function addFallbackRelay(urls) {
+  const otherUrls = fallbackUrls.filter((url) => isUsable(url) && !urls.includes(url));
+  return [...urls, ...otherUrls.slice(0, 1)];
+}
+
+/**
+ * Where the calls of one stream go: its relay, its backup relay, a relay of a fallback region if
+ * there is one, and then a controller.
+ */
 export class CallRoute {
-  #relayUrls = regionUrls.filter(isUsable).slice(0, 2);
+  #relayUrls = addFallbackRelay(regionUrls.filter(isUsable).slice(0, 2));
 
   /** Makes one attempt, as sendRequest. @param {string} path @param {RequestOptions} options */
   sendRequest(path, options) {
@@ -96,7 +116,7 @@ export class CallRoute {
     const otherUrls = backupUrl
       ? [`${backupUrl}/`]
       : [...this.#relayUrls, ...regionUrls].filter((url) => url !== baseUrl && isUsable(url));
-    this.#relayUrls = [baseUrl, ...otherUrls.slice(0, 1)];
+    this.#relayUrls = addFallbackRelay([baseUrl, ...otherUrls.slice(0, 1)]);
   }
 
   /** The media connection has failed, so the next call goes to the backup relay. */

@@ -25,7 +25,9 @@ export class StreamClient {
    */
   async requestStream(body, token, handleQueued, signal) {
     const headers = { "Idempotency-Key": generateIdempotencyKey() };
-    const query = { sequence: ++this.#sequence, awaits_burst: 1, with_media: 1 };
+    // A browser requests the segments of a manifest by itself.
+    const mediaQuery = "format" in body ? {} : { with_media: 1 };
+    const query = { sequence: ++this.#sequence, awaits_burst: 1, ...mediaQuery };
     // `signal` does not abort this call, because only its reply names the stream to release.
     const playOptions = { method: "POST", headers, body, token };
     let stream = await this.#fetchStream(buildUrl("v1/streams", query), playOptions);
@@ -35,7 +37,7 @@ export class StreamClient {
       this.releaseStream();
     }
     signal.throwIfAborted();
-    const url = buildUrl(this.#path, { changes: 0, max_wait_s: QUEUE_POLL_SECONDS, with_media: 1 });
+    const url = buildUrl(this.#path, { changes: 0, max_wait_s: QUEUE_POLL_SECONDS, ...mediaQuery });
     const pollQueue = () => this.#fetchStream(url, { signal, holdMs: QUEUE_POLL_SECONDS * 1000 });
     while (stream.state === "queued") {
       handleQueued(stream.wait_s);
@@ -63,10 +65,11 @@ export class StreamClient {
     return buildUrl(path, { ...parameters, sequence: ++this.#sequence, with_media: 1 });
   }
 
-  /** @param {object | undefined} report */
+  /** @param {object | undefined} report @returns {Promise<StreamReply | undefined>} */
   async sendHeartbeat(report) {
-    if (!this.#path) return;
-    await fetchJson(`${this.#path}/heartbeat`, { method: "POST", body: report, route: this.route });
+    if (!this.#path) return undefined;
+    const options = { method: "POST", body: report, route: this.route };
+    return fetchJson(`${this.#path}/heartbeat`, options);
   }
 
   /** Never rejects: a controller that misses the call reclaims the stream.

@@ -61,7 +61,10 @@ interface StreamReply {
   id: string;
   state: string;
   wait_s: number;
+  connected?: boolean;
   media_url: string;
+  /** Of a play with a `format`. */
+  manifest_url: string;
   relay_media_url?: string;
   backup_relay_url?: string;
   /** Set by the page if the reply has come with the media. */
@@ -198,3 +201,8 @@ type AuditEvent = { time: string; stream?: string; viewer?: string; title?: stri
   | { type: "operator"; kind: string; target: string; enabled: boolean }
   | { type: "switch_applied" }
 );
+
+interface HTMLMediaElement {
+  /** Safari has it, and Chromium does not. */
+  audioTracks?: ArrayLike<{ enabled: boolean }>;
+}

@@ -48,7 +48,8 @@ export function explainError(error) {
   return isTransient(error) ? UNAVAILABLE : `Playback failed: ${getErrorMessage(error)}`;
 }
 
-/** Empty unless the viewer waits. @param {import("./stream_session.js").StreamSession} session */
+/** Empty unless the viewer waits.
+ * @param {import("./viewing_session.js").ViewingSession} session */
 export function explainWait({ queueDeadline, report, retryError }) {
   if (queueDeadline) {
     const wait = formatDuration(Math.max(0, Math.ceil((queueDeadline - performance.now()) / 1000)));

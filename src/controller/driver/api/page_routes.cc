@@ -16,10 +16,10 @@ constexpr auto kContentTypes = std::to_array<ContentType>({
     {".svg", "image/svg+xml"},
 });
 
-// Pages fetch media from relays, and play it through blob: URLs.
+// Pages fetch media from relays, and play it through blob: URLs or by native HLS.
 constexpr const char* kSecurityPolicy =
     "default-src 'self' blob: data:; script-src 'self' blob:; style-src 'self' 'unsafe-inline'; "
-    "connect-src *; frame-ancestors 'none'";
+    "connect-src *; media-src * blob:; frame-ancestors 'none'";
 
 // Relative to the executable, both in a build directory and in an installation.
 std::filesystem::path GetWebDirectory() {
