@@ -8,7 +8,7 @@ from media_support import (generate_clip, list_causes, list_events, run_ingest,
 
 @pytest.fixture(scope="module", autouse=True)
 def film(cluster, tmp_path_factory):
-    run_ingest(cluster, generate_clip(tmp_path_factory.mktemp("clip") / "film.mp4", 60))
+    run_ingest(cluster, generate_clip(tmp_path_factory.mktemp("clip") / "film.mp4", 50))
 
 
 def start_playback(cluster, browser, viewer):
@@ -21,8 +21,8 @@ def start_playback(cluster, browser, viewer):
 
 def test_page_plays_seeks_pauses_reports_and_releases(cluster, browser):
     start_playback(cluster, browser, "native")
-    browser.seek_to_position(41)
-    browser.wait_for_playback_past(41)
+    browser.seek_to_position(21)
+    browser.wait_for_playback_past(21)
     browser.find_match("#play").click()
     wait_until(lambda: browser.read_video("paused") and browser.read_text("#play") == "Play")
     assert wait_until(lambda: list_events(cluster, "native", "playback"))[0]["startup_s"] > 0

@@ -121,6 +121,31 @@ def test_page_repeats_a_shed_play_after_retry_after_and_falls_back_to_a_controll
     assert plays[1]["time"] - plays[0]["time"] >= 999
 
 
+def test_page_calls_a_fallback_relay_before_a_controller(cluster, clip, browser):
+    urls = [cluster.get_node(name)["url"] for name in ("relay-0", "relay-1")]
+    browser.get(f"{cluster.url}/#viewer=guest")
+    browser.execute_script("""
+        const [regionUrl, fallbackUrl] = arguments;
+        const sendRequest = fetch;
+        window.origins = [];
+        window.fetch = async (url, options) => {
+          if (url.includes("/v1/relays")) {
+            window.hasRelayList = true;
+            return Response.json(
+              {relays: [{url: regionUrl}], fallback_relays: [{url: fallbackUrl}]});
+          }
+          if (!url.includes("/v1/streams?")) return sendRequest(url, options);
+          origins.push(new URL(url).origin);
+          if (url.startsWith(regionUrl)) throw new TypeError("Failed to fetch");
+          return sendRequest(url, options);
+        };
+        location.hash = "title=film";""", *urls)
+    wait_until(lambda: browser.execute_script("return window.hasRelayList"))
+    browser.find_match("#play").click()
+    browser.wait_for_playback_past(0)
+    assert browser.execute_script("return origins")[:2] == urls
+
+
 def test_page_seeks_and_fails_over_on_a_path_with_delay_and_loss(
         start_cluster, network_namespaces, clip, browser):
     cluster = start_cluster(

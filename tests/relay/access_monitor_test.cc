@@ -19,7 +19,7 @@ class AccessMonitorTest : public testing::Test {
     std::vector<Rate> rates;
     for (const Instant end_time = now + duration; now < end_time;) {
       sent_offset = std::max(
-          sent_offset, std::min(sent_offset + stream_rate * kStep, monitor.max_send_offset()));
+          sent_offset, std::min(sent_offset + stream_rate * kStep, monitor.GetMaxSendOffset(4s)));
       now += kStep;
       const Bytes size = std::min(sent_offset - acknowledged_offset, link_rate * kStep);
       acknowledged_offset += size;
@@ -52,9 +52,15 @@ TEST_F(AccessMonitorTest, ReportsTheRateOfALinkThatFallsBehindAndKeepsItsSocketS
 
 TEST_F(AccessMonitorTest, WritesNothingBetweenItsFirstReportAndThePlan) {
   ASSERT_EQ(RunSteps(960ms, 6_Mbps, 3_Mbps).size(), 1);
-  EXPECT_LE(monitor.max_send_offset(), sent_offset);
+  EXPECT_LE(monitor.GetMaxSendOffset(4s), sent_offset);
   monitor.HandlePlan(3_Mbps, now);
-  EXPECT_GT(monitor.max_send_offset(), acknowledged_offset);
+  EXPECT_GT(monitor.GetMaxSendOffset(4s), acknowledged_offset);
+}
+
+TEST_F(AccessMonitorTest, DelaysNoWriteOfAViewerWithAShortGuardTimeOnASuspicion) {
+  ASSERT_TRUE(RunSteps(480ms, 6_Mbps, 3_Mbps).empty());
+  EXPECT_LT(monitor.GetMaxSendOffset(4s), kUnboundedOffset);
+  EXPECT_EQ(monitor.GetMaxSendOffset(1s), kUnboundedOffset);
 }
 
 TEST_F(AccessMonitorTest, IgnoresAnOutageOfAFastLink) {

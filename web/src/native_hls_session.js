@@ -144,9 +144,9 @@ export class NativeHlsSession extends ViewingSession {
   }
 
   #handleError() {
-    if (!this.#canRestart) return this.options.handleFailure(new Error(this.#video.error?.message));
     this.#handleStall();
-    this.#startStream();
+    // Only its reply tells a failed relay from a takedown, which a new stream must not evade.
+    this.sendHeartbeat();
   }
 
   /** @param {StreamReply | undefined} stream Undefined if it has ended. */
@@ -154,6 +154,9 @@ export class NativeHlsSession extends ViewingSession {
     const isSuspended = stream?.state === "suspended";
     this.retryError = isSuspended ? new ApiError(503, { reason: "suspended" }) : undefined;
     const isWaiting = (this.report.getWaitSeconds() ?? 0) >= MIN_RESTART_WAIT_SECONDS;
-    if (isWaiting && this.#canRestart && !isSuspended && !stream?.connected) this.#startStream();
+    const { error } = this.#video;
+    if (isSuspended || !(error || (isWaiting && !stream?.connected))) return;
+    if (this.#canRestart) this.#startStream();
+    else if (error) this.options.handleFailure(new Error(error.message));
   }
 }

@@ -40,7 +40,7 @@ export class ViewingSession {
   /** @param {SessionOptions} options */
   constructor(options) {
     this.options = options;
-    const timer = setInterval(() => this.#sendHeartbeat(), HEARTBEAT_INTERVAL_MS);
+    const timer = setInterval(() => this.sendHeartbeat(), HEARTBEAT_INTERVAL_MS);
     this.lifetime.signal.onabort = () => clearInterval(timer);
   }
 
@@ -75,7 +75,8 @@ export class ViewingSession {
    */
   handleHeartbeat;
 
-  async #sendHeartbeat() {
+  /** @protected */
+  async sendHeartbeat() {
     const client = this.client;
     const isCurrent = () => client === this.client && !this.lifetime.signal.aborted;
     try {

@@ -89,6 +89,12 @@ void AccessMonitor::AddSample(Bytes sent_offset, const ViewerBacklog& backlog, R
   ExtendBacklog(sent_offset, backlog, schedule_rate, now);
 }
 
+Bytes AccessMonitor::GetMaxSendOffset(Duration guard_time) const {
+  if (sample_time_ < hold_end_time_) return 0_B;
+  const bool may_limit = guard_time >= kFailoverGuardTime || sample_time_ < limit_end_time_;
+  return may_limit ? max_send_offset_ : kUnboundedOffset;
+}
+
 void AccessMonitor::LimitSocket(Bytes sent_offset, const ViewerBacklog& backlog) {
   max_send_offset_ = sent_offset - GetQueuedSize(backlog) + max_queued_size_;
 }

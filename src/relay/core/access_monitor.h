@@ -28,7 +28,8 @@ class AccessMonitor {
   // Whether it is so, or has just been.
   bool NeedsShortSteps(Instant now) const { return now < short_step_end_time_; }
   // Bytes in the socket cannot be replaced by a lower rendition, so a slow link gets few of them.
-  Bytes max_send_offset() const { return sample_time_ < hold_end_time_ ? 0_B : max_send_offset_; }
+  // Until a report, a viewer with a short `guard_time` cannot afford the delay if the link is fast.
+  Bytes GetMaxSendOffset(Duration guard_time) const;
   // Returns the link's rate if a report of it is due.
   std::optional<Rate> TakeReport(Instant now);
 

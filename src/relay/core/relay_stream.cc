@@ -213,8 +213,9 @@ Bytes RelayStream::GetSendTarget() const {
   if (!viewer_.is_connected() || clock_state_ != ClockState::kRunning || IsAwaitingRestart()) {
     return window_.sent_offset();
   }
-  return std::min({send_pacer_.target(), GetConnectionEnd(),
-                   std::max(access_.max_send_offset(), window_.sent_offset())});
+  return std::min(
+      {send_pacer_.target(), GetConnectionEnd(),
+       std::max(access_.GetMaxSendOffset(send_pacer_.guard_time()), window_.sent_offset())});
 }
 
 bool RelayStream::IsAheadOfSchedule() const {
