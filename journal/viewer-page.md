@@ -54,6 +54,24 @@ lower rendition.
 `GET /v1/titles?q=` over 60,000 synthetic titles on loopback takes 7.2 to 9.1 ms, against 6.2 to 7.6 ms
 without ranking (medians of 21 requests, two queries, three alternating runs).
 
+## hls.js in place of the page's player
+
+hls.js would replace about 900 lines. It has a timeout for a segment's first byte and one for its whole load, but none for silence within a response, and a relay paces each segment.
+One run each in Chromium on `regional`, with a steady 1.2 Mb/s title, CMAF segments of 2 s, 1 s for the first byte, and a relay that was stopped after 12 s:
+
+| Timeout of a load | Longest healthy load | Timeouts before the fault | Silent relay | Next video segment |
+|---|---|---|---|---|
+| 2.5 s | 2.4 s | 10 in 20 s | None | |
+| 3 s | 2.4 s | 7 in 12 s | Serving | After 3.0 s, and a seek |
+| 4 s | 2.9 s | 5 in 12 s | Serving | After 3.7 s |
+| 4 s | 2.6 s | 5 in 12 s | Redirecting | A gap of 4.1 s, and a seek |
+
+No run stalled, because each had filled its buffer. But no setting both meets P5's 3 s and leaves healthy requests alone, and a busy scene's segments take longer than these.
+The page's own player detects silence after 1.5 s. So it stays, and the queue, pauses and track choice with hls.js were not measured.
+
+Only a browser without Media Source Extensions plays by its own HLS. Chromium's stops at a relay's crash, so the page then replaces the stream. The first version did that at once,
+and so evaded a takedown of the stream; it now waits for a heartbeat's reply.
+
 ## Mistakes
 
 - A paused seek first stopped its download 0.2 s past the target, the lead that playback uses. A test

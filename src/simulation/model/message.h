@@ -27,6 +27,7 @@ struct MediaDataMessage {
   uint64_t title_version = 0;
   SourcePosition source;
   Bytes size;
+  bool is_continuation = false;  // A slow access link has split it from the previous message.
 };
 
 struct MediaEndMessage {};

@@ -154,6 +154,7 @@ Bytes RelayProcess::WriteToViewer(ViewerConnectionId viewer, const MediaWrite& w
     for (MediaDataMessage rest = part; rest.size > 0_B;) {
       MediaDataMessage piece = rest;
       piece.size = std::min(rest.size, max_size);
+      rest.is_continuation = true;
       rest.size -= piece.size;
       rest.source.offset += piece.size;
       Send(viewer, piece);

@@ -121,7 +121,7 @@ void StockPlayerProcess::HandleData(const MediaDataMessage& data) {
       return Finish();
     }
   }
-  if (!world().random.DrawBernoulli(kBlockProbability)) return;
+  if (data.is_continuation || !world().random.DrawBernoulli(kBlockProbability)) return;
   host().Pause();
   world().clock.ScheduleAfter(FromSeconds(world().random.DrawUniform(0, kMaxBlockSeconds)),
                               [&host = host()] { host.Resume(); });
