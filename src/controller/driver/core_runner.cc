@@ -22,6 +22,8 @@ constexpr size_t kJobsPerPrefetch = 32;
 constexpr Duration kFirstReplayWarningDelay = 2s;
 constexpr Duration kReplayWarningInterval = 10s;
 constexpr Duration kMinLoggedReplayTime = 1s;
+// A turn and an append that both take this long make the standby take over.
+constexpr Duration kMinLoggedLeaderDelay = 300ms;
 constexpr std::string_view kOverloadMessage = "the controller is overloaded";
 
 StreamReply MakeOverloadReply() {
@@ -178,6 +180,11 @@ void CoreRunner::RunCore(const std::stop_token& stop) {
     const Instant flush_time = ReadClock();
     core_.Flush(flush_time, ReadUnixTime());
     flush_duration = ReadClock() - flush_time;
+    if (const Duration duration = flush_time + flush_duration - start_time;
+        duration >= kMinLoggedLeaderDelay && core_.is_leader()) {
+      spdlog::warn("A turn of the core took {:.2f} s, with {} jobs and a flush of {:.2f} s",
+                   ToSeconds(duration), jobs.size(), ToSeconds(flush_duration));
+    }
     if (!jobs.empty() || !output_.replied_calls.empty() || !output_.command_sizes.empty()) {
       TurnOutput output{std::exchange(output_.replied_calls, {}), output_.command_sizes,
                         output_.command_data};
@@ -202,7 +209,14 @@ void CoreRunner::DeliverOutput(const TurnOutput& output) {
 }
 
 Task<> CoreRunner::RunAppend(std::shared_ptr<const pb::LogBatch> batch) {
-  Status status = co_await log_.Append(std::move(batch));
+  const Instant start_time = ReadClock();
+  Status status = co_await log_.Append(batch);
+  if (const Duration duration = ReadClock() - start_time;
+      duration >= kMinLoggedLeaderDelay &&
+      (status || status.error().code == ErrorCode::kConflict)) {
+    spdlog::warn("The append of batch {} with {} records took {:.2f} s", batch->sequence(),
+                 batch->records_size(), ToSeconds(duration));
+  }
   PushStoreResult([this, status = std::move(status)] {
     core_.HandleAppendResult(status, ReadClock());
     UpdateReplayStatus();  // The append may have been a claim.
