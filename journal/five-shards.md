@@ -36,6 +36,7 @@ shards have announced. Origins that fill within seconds used to queue a play in 
 |---|---|---|
 | 3002837 | Product: at a takeover the ledger time stepped back, and an origin reported more than 20 ms as one slot | Such a slot is scaled to its duration |
 | 3001276, 4000326; probably 100986, 4003158 and 4004919 | Model: a route's links worked in parallel. Bytes in the unbounded queue of a node's link had passed the shared link long before, and were acknowledged beside its full rate | Shared links are in series with the others. The 50 ms of a relay's shaper remain behind them |
+| 4202948; probably 4105210 | Product: a start burst was planned before its link was inferred, and logged after, so the link's backlog lacked it | A new link counts the bursts of unlogged changes |
 | 4101011 | Model: a backlog was acknowledged at the former rate for 0.6 s after a drop | The meters follow the drop |
 | 4101764, 4000682; probably 3001216 and 4101576 | Checker: the ledger time had omitted an outage of about 5 s, in which the window kept fetching. The planner used that reported progress | The checker adds the reserved rate times the omitted time |
 

@@ -1,6 +1,7 @@
 #include "admission/stream_table.h"
 
 #include "admission/placement/scene_downgrade.h"
+#include "admission/placement/start_burst.h"
 #include "admission/playback_position.h"
 #include "base/check.h"
 #include "base/prefetch.h"
@@ -184,6 +185,12 @@ void StreamTable::SetSharedLink(SharedLinkIndex index, LinkScope scope) {
   add_claims(-1);
   ledger_.SetSharedLink(index, std::move(scope));
   add_claims(1);
+  // These bursts were planned without the link, and are yet to be sent.
+  for (const PlannedStream* stream : streams) {
+    const auto change = pending_changes().find(stream->id);
+    if (change != pending_changes().end() && !change->second.is_logged)
+      ReserveBurst(ledger_, stream->reservation, &link);
+  }
 }
 
 void StreamTable::SetFillProgress(StreamId id, FillProgress progress) {

@@ -64,6 +64,17 @@ TEST(StartBurstTest, PendingBurstNoLongerFitsAfterItsLinkDrops) {
   EXPECT_FALSE(network.planner.FitsWithHolds(id, network.now));
 }
 
+TEST(StartBurstTest, ANewLinkCountsThePendingBurstsTogether) {
+  TestNetwork network({.admission = {.max_cache_fraction = 0}});
+  const StreamId first_id = StartStream(network, network.MakeRequest());
+  const StreamId second_id = StartStream(network, network.MakeRequest());
+  network.RunFor(5s);
+  for (const StreamId id : {first_id, second_id}) network.planner.SeekStream(id, 0s, network.now);
+  // The link needs 100 ms for each burst.
+  network.AddSharedLink(Bytes(WriteStartPlan(network, first_id).burst_end_offset()) / 100ms);
+  EXPECT_FALSE(network.planner.FitsWithHolds(second_id, network.now));
+}
+
 TEST(StartBurstTest, PlayAndSeekSendTheWholeStartupAtOnce) {
   TestNetwork network({});
   const StreamId id = StartStream(network, network.MakeRequest());

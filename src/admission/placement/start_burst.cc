@@ -90,8 +90,9 @@ void RestoreBurst(Ledger& ledger, const Reservation& reservation) {
   });
 }
 
-void ReserveBurst(Ledger& ledger, const Reservation& reservation) {
+void ReserveBurst(Ledger& ledger, const Reservation& reservation, const LedgerResource* only_link) {
   VisitBurstLinks(ledger, reservation, [&](LedgerResource& link, Bytes burst_size) {
+    if (only_link != nullptr && &link != only_link) return;
     link.budget.burst_backlog = ComputePresentBacklog(ledger, link);
     link.budget.burst_backlog.size += burst_size;
   });

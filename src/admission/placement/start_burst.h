@@ -18,8 +18,9 @@ std::optional<Reservation> DraftBurstStart(const PlannedStream& stream, const Re
 // the reservation's burst within kMaxBurstBacklogTime.
 bool FitsBurstBacklogs(Ledger& ledger, const Reservation& reservation);
 
-// Adds the reservation's burst to the backlogs of its links.
-void ReserveBurst(Ledger& ledger, const Reservation& reservation);
+// Adds the reservation's burst to the backlogs of its links, or only to that of `only_link`.
+void ReserveBurst(Ledger& ledger, const Reservation& reservation,
+                  const LedgerResource* only_link = nullptr);
 // For log replay. The log does not show how backlogs drained, so a recent burst counts as one that
 // has filled those of its links.
 void RestoreBurst(Ledger& ledger, const Reservation& reservation);
