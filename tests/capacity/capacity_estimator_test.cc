@@ -297,6 +297,29 @@ TEST_F(CapacityEstimatorTest, ALimitThatStarvationMayHaveCausedEndsWithoutAHoldD
   EXPECT_EQ(estimator_.limit(), kLinkRate);
 }
 
+TEST_P(DropPhaseTest, ALimitThatIsFourPercentTooHighIsCorrectedBeforeTwoSeconds) {
+  StartLoad(kUsableRate, 700_Mbps);
+  RunFor(kSlotTime * GetParam());
+  capacity_ = 624_Mbps;
+  const Duration detection_time = RunUntilLimitChanges(2s);
+  capacity_ = 600_Mbps;
+  media_rate_ = 500_Mbps;
+  EXPECT_LE(detection_time + RunUntilLimitChanges(3s), 2s);
+  EXPECT_NEAR(estimator_.limit() / capacity_, 1, 0.01);
+  EXPECT_EQ(RunUntilLimitChanges(20s), 20s);
+}
+
+TEST_P(DropPhaseTest, TheStartOfASecondDropCorrectsNoLimit) {
+  StartLoad(kUsableRate, 700_Mbps);
+  capacity_ = 600_Mbps;
+  RunUntilLimitChanges(2s);
+  media_rate_ = 590_Mbps;
+  RunFor(400ms + kSlotTime * GetParam());
+  capacity_ = 360_Mbps;
+  RunUntilLimitChanges(2s);
+  EXPECT_NEAR(estimator_.limit() / capacity_, 1, 0.01);
+}
+
 TEST_P(DropPhaseTest, APolicerIsMeasuredWithin600Ms) {
   max_queue_delay_ = 0us;
   StartLoad(kUsableRate, 700_Mbps);

@@ -224,6 +224,33 @@ TEST(SimulationTest, FiveShardsQueueNoPlayOnLinksWithRoomWhileHostsLoseCpuTime) 
   EXPECT_THAT(result.limited_shared_links, testing::IsEmpty());
 }
 
+TEST(SimulationTest, HostsThatLoseMostOfTheirCpuTimeForSecondsShedFewStreams) {
+  constexpr std::string_view kScenario = R"(
+      duration_s = 60
+      byte_scale = 0.0625
+      network = {backbone_rtt_ms = 10, access_rtt_ms = 20}
+      catalog = {title_count = 12, duration_s = [300, 600], mean_rate = "1.3 Mb/s"}
+      admission = {max_cache_fraction = 0}
+      load = {initial_viewer_count = 150, ramp_s = 5}
+      [topology]
+      origin_count = 4
+      relay_count = 6
+      site_count = 2
+      origin_link = "200 Mb/s"
+      relay_ingress = "120 Mb/s"
+      relay_egress = "120 Mb/s")";
+  SimulationPlan plan{ParseScenario(kScenario, {}).value()};
+  plan.steal = {
+      .max_fraction = 0.15, .burst_fraction = 0.7, .nodes_per_machine = 2, .stops_links = true};
+  const SimulationResult result = RunSimulation(plan).value();
+  EXPECT_THAT(result.violations, testing::IsEmpty());
+  EXPECT_GE(result.admitted_count, 150);
+  // The first half second of a burst can cause a limit. Without the steal time, 39 to 141 change.
+  std::map<std::string, int64_t> change_counts = result.report.change_counts;
+  EXPECT_LT(change_counts["capacity_drop"], 20);
+  EXPECT_THAT(result.limited_shared_links, testing::IsEmpty());
+}
+
 TEST(SimulationTest, FiveShardsQueueNoPlayOnOriginsThatFillWithinSeconds) {
   constexpr std::string_view kScenario = R"(
       duration_s = 6

@@ -88,8 +88,12 @@ CapacityEstimator::CapacityEstimator(LinkKind kind, Rate max_rate, double byte_s
 
 void CapacityEstimator::RestoreLimit(Rate limit, Instant now) {
   if (limit >= max_rate_.ScaleBy(kUsableGoodputFraction)) return;
-  limit_ = limit;
+  SetLimit(limit);
   recovery_.HandleDrop(limit, now);
+}
+
+void CapacityEstimator::SetLimit(Rate limit) {
+  if (std::exchange(limit_, limit) != limit) correction_ = {};
   UpdateTarget();
 }
 
@@ -125,8 +129,7 @@ void CapacityEstimator::StartOffer(Instant now, bool is_immediate) {
 void CapacityEstimator::EndTest(Instant now) {
   const Rate limit = recovery_.EndTest(limit_, *std::exchange(test_proof_, std::nullopt), now);
   // The link may now be faster than its nodes. If it is not, a batch finds its new limit.
-  limit_ = kind_ == LinkKind::kUndeclared && limit > limit_ ? max_rate_ : limit;
-  UpdateTarget();
+  SetLimit(kind_ == LinkKind::kUndeclared && limit > limit_ ? max_rate_ : limit);
 }
 
 void CapacityEstimator::StartCycle(Instant now) {
@@ -185,7 +188,16 @@ void CapacityEstimator::AddSlot(LinkSlot slot) {
   slot.has_loss |= slot.lacks_timestamps && !has_proven_demand;
   if (const auto drop = detector_.AddSlot(slot, history_, limit_, has_proven_demand))
     HandleDrop(*drop, now);
+  CorrectLimit(slot);
   ExpireProofs(now);
+}
+
+void CapacityEstimator::CorrectLimit(const LinkSlot& slot) {
+  if (limit_ >= max_rate_) return;
+  const std::optional<Rate> rate = correction_.AddSlot(slot, history_, limit_);
+  if (!rate) return;
+  spdlog::debug("corrected limit: rate_bps {} limit_bps {}", rate->count(), limit_.count());
+  SetLimit(*rate);
 }
 
 void CapacityEstimator::HandleDrop(const MeasuredDrop& drop, Instant now) {
@@ -202,14 +214,13 @@ void CapacityEstimator::HandleDrop(const MeasuredDrop& drop, Instant now) {
         limit_.count(), demand.count(), drop.withheld_fraction, FormatSlots(drop.slots));
   }
   if (!rate) return;
-  const Rate former_limit = std::exchange(limit_, *rate);
   // An undeclared link's former limit may be far above what it has ever carried.
-  const Rate expected_rate = kind_ == LinkKind::kUndeclared ? target_ : former_limit;
+  const Rate expected_rate = kind_ == LinkKind::kUndeclared ? target_ : limit_;
+  SetLimit(*rate);
   recovery_.HandleDrop(limit_, now,
                        drop.is_disturbed ? std::optional(expected_rate) : std::nullopt);
   test_proof_.reset();
   offer_.end_time = now;
-  UpdateTarget();
   offer_target_ = target_;
 }
 

@@ -5,6 +5,7 @@
 
 #include "capacity/media/drop_confirmation.h"
 #include "capacity/media/lasting_delay.h"
+#include "capacity/media/limit_correction.h"
 #include "capacity/media/limit_recovery.h"
 #include "protocol/node.pb.h"
 
@@ -73,6 +74,8 @@ class CapacityEstimator {
   Rate FindProvenRate(Instant time) const;  // By the proofs that are valid at `time`.
   std::optional<Rate> GetMeasuringRate() const;
   void HandleDrop(const MeasuredDrop& drop, Instant now);
+  void CorrectLimit(const LinkSlot& slot);
+  void SetLimit(Rate limit);
   void EndTest(Instant now);
   void UpdateTarget();
   void StartOffer(Instant now, bool is_immediate);
@@ -92,6 +95,7 @@ class CapacityEstimator {
   DropConfirmation confirmation_;
   bool is_starved_ = false;  // Severely, in the last slot.
   Instant measurement_start_time_;
+  LimitCorrection correction_;
   LimitRecovery recovery_;
   LinkOffer offer_;
   Rate offer_target_;                   // The target_ for which offer_ was started.

@@ -1,0 +1,53 @@
+#include "capacity/media/limit_correction.h"
+
+#include <utility>
+
+#include "capacity/link_rates.h"
+#include "capacity/media/batch_cycle.h"
+#include "capacity/media/starvation.h"
+
+namespace wavelength {
+namespace {
+
+// With such a queue at each end of a slot, the link has not been idle in between.
+constexpr Duration kMinBusyQueueDelay = kSlotTime / 2;
+// A counting error of 10 ms is under 2% of this time, which fits P3's 2 s after a measurement.
+constexpr Duration kMinBusyTime = 600ms;
+// Older slots then lose half of their weight, so that a small further drop shows too.
+constexpr Duration kMaxBusyTime = 3s;
+// Reservations exceed the link below kUsableGoodputFraction of the limit. The rest is a margin.
+constexpr double kMaxCorrectedFraction = kUsableGoodputFraction + 0.005;
+// A greater shortfall is a new drop, whose start must not count in its rate.
+constexpr double kMinCorrectedFraction = 0.9;
+
+}  // namespace
+
+std::optional<Rate> LimitCorrection::AddSlot(const LinkSlot& slot, const SlotHistory& history,
+                                             Rate limit) {
+  const bool has_queue = slot.queue_delay.value_or(0us) >= kMinBusyQueueDelay &&
+                         ClassifyStarvation(slot.stolen_fraction) == StarvationLevel::kNone;
+  // A growing queue leaves single slots without a timestamp.
+  const bool is_unsampled = !slot.queue_delay && last_slot_.queue_delay && queued_slot_count_ > 0;
+  queued_slot_count_ = has_queue || is_unsampled ? queued_slot_count_ + 1 : 0;
+  // A timestamp is older than the count of its slot, so only the next one shows that the link was
+  // busy until the end of that slot.
+  const LinkSlot busy_slot = std::exchange(last_slot_, slot);
+  if (queued_slot_count_ < 3) return std::nullopt;
+  busy_size_ += busy_slot.delivered;
+  busy_time_ += busy_slot.duration;
+  if (busy_time_ > kMaxBusyTime) {
+    busy_size_ = busy_size_ / 2;
+    busy_time_ /= 2;
+  }
+  if (busy_time_ < kMinBusyTime) return std::nullopt;
+  const Rate rate = busy_size_ / busy_time_;
+  // The first slots of a new drop lower the sum too.
+  const Rate recent_rate = history.ComputeMeanRate(slot.end_time - 3 * kSlotTime - kSlotTime / 2);
+  if (rate >= limit.ScaleBy(kMaxCorrectedFraction) ||
+      recent_rate < rate.ScaleBy(kUsableGoodputFraction))
+    return std::nullopt;
+  *this = {};
+  return rate >= limit.ScaleBy(kMinCorrectedFraction) ? std::optional(rate) : std::nullopt;
+}
+
+}  // namespace wavelength
