@@ -37,6 +37,10 @@ class ServerRequest : public HttpRequest {
   virtual void ReturnSocket(StreamSocket /*socket*/,
                             const std::optional<std::string>& /*unsent_output*/) {}
 
+  // Sends a 102 response of about `size`, if the connection is HTTP/1.1. Call it at most once,
+  // before any other method that writes. A failure shows in the final response.
+  virtual Task<> SendFiller(Bytes /*size*/) { co_return; }
+
   // True if the client no longer waits for the response; closing only its sending side is not that.
   // Polling detects it one round trip late. Neither may precede SaveBody or TakeSocket.
   virtual bool IsAbandoned() = 0;

@@ -172,6 +172,13 @@ class HttpSession final : ServerRequest {
     returned_output_ = unsent_output;
   }
 
+  Task<> SendFiller(Bytes size) override {
+    if (is_http_1_0) co_return;
+    const std::string text = fmt::format("HTTP/1.1 102 Processing\r\nWavelength-Filler: {}\r\n\r\n",
+                                         std::string(size.count(), '0'));
+    co_await connection_.Write(text, std::nullopt);
+  }
+
   // A FIN may be a half-close (RFC 9112, section 9.6). A client that is gone answers data with a
   // reset, so each call sends one more byte of the response's start.
   bool IsAbandoned() override {

@@ -29,6 +29,10 @@ inline constexpr const char* kBurstEndOffsetHeader = "Wavelength-Burst-End-Offse
 // response. That response has the signed URL in Content-Location, and the next two fields.
 inline constexpr const char* kWithMediaParameter = "with_media";
 
+// A value of a call's Connection, which no proxy passes on: the relay may first send an interim
+// response of about 13 KiB, whose acknowledgements double the congestion window for the media.
+inline constexpr const char* kFillerOption = "wavelength-filler";
+
 // The JSON reply of the call, unless it was a locate.
 inline constexpr const char* kStreamHeader = "Wavelength-Stream";
 

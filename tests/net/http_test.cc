@@ -26,6 +26,10 @@ class HttpTest : public TransportTest {
     router.AddRoute("POST", "/echo/{text}", echo);
     router.AddRoute("GET", "/private/{text}", echo, {.bearer_token = std::string("token")});
     router.AddRoute("POST", "/private/{text}", echo, {.bearer_token = std::string("token")});
+    router.AddRoute("GET", "/filler", [](ServerRequest& request) -> Task<HttpResponse> {
+      co_await request.SendFiller(13_KiB);
+      co_return MakeEmptyResponse();
+    });
     router.AddRoute("GET", "/slow", [](ServerRequest&) -> Task<HttpResponse> {
       co_await SleepFor(1h);
       co_return MakeEmptyResponse();
@@ -176,6 +180,16 @@ TEST_P(HttpTest, ServesPipelinedAndChunkedRequestsInOrder) {
   EXPECT_THAT(responses, StartsWith("HTTP/1.1 100 Continue"));
   EXPECT_THAT(responses, HasSubstr("first-abHTTP/1.1 200"));
   EXPECT_THAT(responses, EndsWith("second"));
+}
+
+TEST_P(HttpTest, SendsFillerAsAnInterimResponseUnlessTheRequestIsHttp10) {
+  const std::string responses =
+      SendRaw("GET /filler HTTP/1.1\r\nHost: a\r\nConnection: close\r\n\r\n");
+  EXPECT_THAT(responses, StartsWith("HTTP/1.1 102"));
+  EXPECT_GT(responses.find("\r\n\r\nHTTP/1.1 204"), 13 * 1024);
+  EXPECT_THAT(responses, HasSubstr("\r\n\r\nHTTP/1.1 204"));
+  EXPECT_EQ(Send({.target = "/filler"}).status, 204);
+  EXPECT_THAT(SendRaw("GET /filler HTTP/1.0\r\n\r\n"), StartsWith("HTTP/1.1 204"));
 }
 
 TEST_P(HttpTest, IgnoresAnEmptyLineBeforeARequest) {

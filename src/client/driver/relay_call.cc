@@ -103,7 +103,7 @@ void RelayCall::HandleReadable() {
 }
 
 Result<bool> RelayCall::ParseInput() {
-  if (input_.size() > kMaxResponseSize) {
+  if (interim_size_ + input_.size() > kMaxResponseSize) {
     return MakeInvalidArgument("the response exceeds {} bytes", kMaxResponseSize);
   }
   const HttpParser::BodySink sink = [this](std::string_view data) { body_ += data; };
@@ -113,6 +113,11 @@ Result<bool> RelayCall::ParseInput() {
                         parser_->Parse(std::string_view(input_).substr(parsed_size_), sink));
     if (size == 0) return false;
     parsed_size_ += size;
+    if (parser_->is_header_done() && parser_->head().status < 200) {
+      interim_size_ += parsed_size_;
+      input_.erase(0, std::exchange(parsed_size_, 0));
+      parser_ = HttpParser::Create(HttpParser::Kind::kResponse);
+    }
   }
   return true;
 }

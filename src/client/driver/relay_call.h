@@ -65,6 +65,7 @@ class RelayCall final : public std::enable_shared_from_this<RelayCall>, private 
   bool is_new_connection_ = false;
   std::optional<MediaConnection> ending_media_;  // Has the socket instead, until its response ends.
   Instant request_time_;
+  size_t interim_size_ = 0;  // Of the 1xx responses, which input_ no longer has.
   std::unique_ptr<HttpParser> parser_ = HttpParser::Create(HttpParser::Kind::kResponse);
   std::string input_;  // Every byte of the response so far.
   size_t parsed_size_ = 0;

@@ -87,6 +87,7 @@ void StreamClient::SendRelayCall(const CallAttempt& attempt, const StreamCall& c
   if (attempt.requests_media) {
     const char separator = request.target.find('?') == std::string::npos ? '?' : '&';
     request.target += fmt::format("{}{}=1", separator, kWithMediaParameter);
+    if (call.kind == StreamCallKind::kPlay) request.headers.Add("Connection", kFillerOption);
   }
   const UrlParts url = SplitUrlOrEmpty(attempt.server.relay_url);
   if (call.kind == StreamCallKind::kStop && SendMediaStop(attempt, url, request)) return;

@@ -37,6 +37,17 @@ CallClass ClassifyCall(const ViewerRoute& route, const HttpRequest& request) {
                                                                      : route.call_class;
 }
 
+// With its header, it fills the initial congestion window of ten segments, and so saves the media
+// one round trip of slow start; see journal/slow-start-filler.md.
+constexpr Bytes kFillerSize = 13_KiB;
+// On a shorter path, that round trip is less than the filler takes at 20 Mb/s.
+constexpr Duration kMinFillerRoundTrip = 5ms;
+
+bool ShouldSendFiller(ServerRequest& request) {
+  return request.headers.Get("Connection") == kFillerOption && !request.IsServerBusy() &&
+         request.GetRoundTrip() >= kMinFillerRoundTrip;
+}
+
 }  // namespace
 
 Result<std::unique_ptr<RelayServer>> RelayServer::Start(const ClusterConfig& cluster,
@@ -54,7 +65,8 @@ Result<std::unique_ptr<RelayServer>> RelayServer::Start(const ClusterConfig& clu
 }
 
 RelayServer::RelayServer(const RelayConfig& config, double byte_scale)
-    : resources_(config.buffer_size, ConvertWireRateToGoodput(config.ingress),
+    : byte_scale_(byte_scale),
+      resources_(config.buffer_size, ConvertWireRateToGoodput(config.ingress),
                  ConvertWireRateToGoodput(config.egress), byte_scale) {}
 
 RelayServer::~RelayServer() {
@@ -213,9 +225,12 @@ Task<HttpResponse> RelayServer::ServeSegment(ServerRequest& request, const Media
 
 Task<HttpResponse> RelayServer::HandleViewerCall(const ViewerRoute& route, ServerRequest& request) {
   const Instant start_time = ReadClock();
+  const bool requests_media = route.accepts_with_media && request.method != "HEAD" &&
+                              FindQueryParameter(request.target, kWithMediaParameter) == "1";
+  if (requests_media && ShouldSendFiller(request))
+    co_await request.SendFiller(kFillerSize.ScaleBy(byte_scale_));
   HttpResponse reply = co_await gateway_->ForwardCall(ClassifyCall(route, request), request);
-  if (!route.accepts_with_media || FindQueryParameter(request.target, kWithMediaParameter) != "1" ||
-      request.method == "HEAD" || request.HasStartedResponse() || EvaluatePreconditions(request)) {
+  if (!requests_media || request.HasStartedResponse() || EvaluatePreconditions(request)) {
     co_return reply;
   }
   std::optional<LocatedMedia> media = FindLocatedMedia(reply, node_->name());

@@ -46,6 +46,7 @@ class RelayServer {
                                              const MediaToken& token) const;
   void UpdateMetrics(MetricRegistry& metrics);
 
+  const double byte_scale_;
   std::string key_path_;
   RelayResources resources_;
   PoolMemory memory_;
