@@ -131,5 +131,75 @@ TEST_F(SharedLinkSetTest, OnlyALinkWithALimitSpreadsTheBatches) {
   EXPECT_NEAR(ToSeconds(links_.ComputeBatchSpread(1)), ToSeconds(kBatchCycle / 2), 0.001);
 }
 
+// Ten origins and four regions, with an uplink that all paths cross.
+class WideLinkTest : public testing::Test {
+ protected:
+  static NetworkLayout MakeLayout() {
+    NetworkLayout layout;
+    for (int index = 0; index < 10; ++index)
+      layout.origins.push_back({"origin-" + std::to_string(index), 10_Gbps});
+    for (int index = 0; index < 4; ++index)
+      layout.regions.push_back({"region-" + std::to_string(index), 0, 100_Gbps});
+    return layout;
+  }
+
+  WideLinkTest() { links_.AddLink({ListIndexes(10), ListIndexes(4)}, std::nullopt); }
+
+  // Each path delivers 100 Mb/s. The first `queued_count` origins have a queue.
+  void ReportSlot(size_t origin, Instant end_time, size_t queued_count) {
+    pb::PathReport report;
+    report.set_first_slot(end_time.time_since_epoch() / kSlotTime);
+    report.set_slot_count(1);
+    for (const NetworkLayout::Region& region : layout_.regions) {
+      pb::PathSlots& path = *report.add_paths();
+      path.set_region(region.name);
+      path.add_media_bytes((100_Mbps * kSlotTime).count());
+      path.add_padding_bytes(0);
+      path.add_queue_delay_us(origin < queued_count ? 40'000 : 0);
+    }
+    links_.HandleReport(origin, report, end_time, now_);
+  }
+
+  void RunFor(Duration duration, size_t queued_count) {
+    for (const Instant end_time = now_ + duration; now_ < end_time; now_ += kSlotTime) {
+      for (size_t origin = 0; origin < 10; ++origin) ReportSlot(origin, now_, queued_count);
+      links_.Advance(now_);
+    }
+  }
+
+  const NetworkLayout layout_ = MakeLayout();
+  SharedLinkSet links_{layout_};
+  Instant now_{100s};
+};
+
+TEST_F(WideLinkTest, AQueueThatTwoOfTenOriginsDoNotShowLimitsTheLink) {
+  RunFor(1s, /*queued_count=*/7);
+  EXPECT_FALSE(links_.HasLimit(0));
+  RunFor(400ms, /*queued_count=*/8);
+  EXPECT_NEAR(links_.GetEstimator(0).limit() / 4_Gbps, 1, 0.001);
+}
+
+TEST_F(WideLinkTest, ANarrowerLinkWithMostOfThePathsKeepsItsQueue) {
+  const size_t narrow = links_.AddLink({ListIndexes(8), ListIndexes(4)}, 10_Gbps);
+  RunFor(1s, /*queued_count=*/8);
+  EXPECT_FALSE(links_.HasLimit(0));
+  EXPECT_NEAR(links_.GetEstimator(narrow).limit() / 3200_Mbps, 1, 0.001);
+}
+
+TEST_F(WideLinkTest, ALeaderWhoseTurnsAreLongStillMeasuresADrop) {
+  RunFor(200ms, /*queued_count=*/0);
+  constexpr Duration kTurnTime = 8 * kSlotTime;
+  // Each turn takes the reports of half of the origins.
+  for (size_t turn = 0; turn < 8; ++turn) {
+    now_ += kTurnTime;
+    for (size_t origin = turn % 2; origin < 10; origin += 2) {
+      for (Instant time = now_ - 2 * kTurnTime; time < now_; time += kSlotTime)
+        ReportSlot(origin, time, /*queued_count=*/10);
+    }
+    links_.Advance(now_);
+  }
+  EXPECT_NEAR(links_.GetEstimator(0).limit() / 4_Gbps, 1, 0.001);
+}
+
 }  // namespace
 }  // namespace wavelength

@@ -12,6 +12,9 @@ namespace {
 
 // A report can wait in the full queue of its origin's egress, and behind the rest of its batch.
 constexpr Duration kMaxReportDelay = 100ms;
+// A slot that lacks many reports ends the measurement of a drop, so it waits as long as a proof
+// can: the next cycle's must arrive before the last one expires.
+constexpr Duration kMaxNeededReportDelay = kBatchCycle;
 // The bytes of an origin that has been silent for this long are no longer expected, so that a
 // failed origin delays the detection of a drop by less than P3 allows for a failure.
 constexpr Duration kReportTimeout = 600ms;
@@ -28,6 +31,13 @@ constexpr double kMinFullFraction = 0.85;
 // A path's last timestamp stands for this many slots, in which a growing queue or a loss can leave
 // it without a new one. Otherwise a link would show the queue of only some of its paths.
 constexpr int kMaxTimestampAge = 4;
+// A link has a queue although some of its paths show none: a fair queue passes an origin that sends
+// less than its share, and the delays of a starved node hide it. One in this many may, beyond the
+// first few.
+constexpr size_t kPathsPerException = 4;
+constexpr size_t kMaxUnanimousPathCount = 5;
+// A narrower link with this fraction of the paths could cause the queue on all the others.
+constexpr double kMinDominantFraction = 0.7;
 // A batch that must prove the whole limit exceeds it by the unevenness of its relays' steps. Any
 // other stays that far below the limit, and so causes no queue.
 constexpr double kBatchUnevenness = 0.1;
@@ -47,6 +57,17 @@ size_t SharedLinkSet::AddLink(const PathSet& paths, std::optional<Rate> configur
                     configured_rate.has_value(),
                     {configured_rate ? LinkKind::kDeclared : LinkKind::kUndeclared, max_rate,
                      layout_.byte_scale}});
+  const auto check_dominance = [](Link& wide, const Link& narrow) {
+    size_t common_count = 0;
+    narrow.paths.VisitPaths([&](PathIndex path) { common_count += wide.paths.ContainsPath(path); });
+    const double fraction =
+        static_cast<double>(common_count) / static_cast<double>(wide.paths.size());
+    wide.is_dominated |= common_count < wide.paths.size() && fraction >= kMinDominantFraction;
+  };
+  for (Link& other : links_) {
+    check_dominance(other, links_.back());
+    check_dominance(links_.back(), other);
+  }
   std::ranges::stable_sort(widest_first_, std::greater(),
                            [&](size_t index) { return links_[index].paths.size(); });
   return links_.size() - 1;
@@ -104,12 +125,24 @@ void SharedLinkSet::HandleReport(size_t origin, const pb::PathReport& report, In
 }
 
 void SharedLinkSet::Advance(Instant now) {
+  // After a long turn of this thread, the missing reports may be waiting for it.
+  const Duration stall_time = now - std::exchange(advance_time_, now) - 2 * kSlotTime;
+  for (auto& [number, slot] : pending_slots_)
+    slot.arrival_time = std::min(slot.arrival_time + std::max(stall_time, 0us), now);
   while (!pending_slots_.empty()) {
     auto& [number, slot] = *pending_slots_.begin();
     bool is_complete = true;
     for (size_t origin = 0; origin < slot.has_report.size(); ++origin)
       is_complete &= slot.has_report[origin] || !IsReporting(origin, now);
     if (!is_complete && now < slot.arrival_time + kMaxReportDelay) break;
+    if (!is_complete && now < slot.arrival_time + kMaxNeededReportDelay &&
+        std::ranges::any_of(
+            links_,
+            [&, &pending = slot](const Link& link) {
+              return link.estimator.is_measuring_drop() && LacksReports(link, pending);
+            })) {
+      break;
+    }
     slot_end_time_ = slot.end_time;
     EvaluateSlot(slot);
     next_slot_ = number + 1;
@@ -118,14 +151,20 @@ void SharedLinkSet::Advance(Instant now) {
   for (Link& link : links_) link.estimator.ExpireProofs(now);
 }
 
+bool SharedLinkSet::LacksReports(const Link& link, const PendingSlot& slot) const {
+  const auto missing_count = std::ranges::count_if(link.paths.origins, [&](size_t origin) {
+    return !slot.has_report[origin] && IsReporting(origin, slot.end_time);
+  });
+  return missing_count * kOriginsPerMissingReport > std::ssize(link.paths.origins);
+}
+
 bool SharedLinkSet::IsFull(const Link& link) {
   return link.recent_rate >= link.estimator.limit().ScaleBy(kMinFullFraction);
 }
 
 std::optional<Duration> SharedLinkSet::AttributeQueue(Link& link) {
   const bool is_full = IsFull(link);
-  Duration delay = Duration::max();
-  Duration explained_delay{};
+  std::vector<std::pair<Duration, Duration>> delays;  // The remaining and the explained ones.
   bool has_new_timestamp = false;
   bool has_path_without_full_link = false;
   link.paths.VisitPaths([&](PathIndex path) {
@@ -134,11 +173,18 @@ std::optional<Duration> SharedLinkSet::AttributeQueue(Link& link) {
     if (queue.age > kMaxTimestampAge) return;
     has_new_timestamp |= queue.age == 0;
     has_path_without_full_link |= queue.full_link_count == 0;
-    if (queue.delay - queue.explained_delay >= delay) return;
-    delay = queue.delay - queue.explained_delay;
-    explained_delay = queue.explained_delay;
+    delays.emplace_back(std::max(queue.delay - queue.explained_delay, 0us), queue.explained_delay);
   });
-  if (delay == Duration::max()) return std::nullopt;
+  if (delays.empty()) return std::nullopt;
+  const size_t exception_count =
+      link.is_dominated
+          ? 0
+          : (std::max(delays.size(), kMaxUnanimousPathCount) - kMaxUnanimousPathCount) /
+                kPathsPerException;
+  const auto least = delays.begin() + static_cast<ptrdiff_t>(exception_count);
+  std::ranges::nth_element(delays, least);
+  const Duration delay = least->first;
+  const Duration explained_delay = least->second;
   // Narrower links that deliver their limits have the queue. A drop of this one would end that.
   if (!is_full && !has_path_without_full_link) return 0us;
   // Timestamps of different paths cross a wider link at different times, so they can differ by half
@@ -180,12 +226,7 @@ void SharedLinkSet::EvaluateSlot(const PendingSlot& slot) {
     link.paths.VisitPaths([&](PathIndex path) {
       sum.delivered += slot.paths[path].media + slot.paths[path].padding;
     });
-    // Without an origin's bytes, the sum is only a lower bound, and so must not become a limit.
-    const auto missing_count = std::ranges::count_if(link.paths.origins, [&](size_t origin) {
-      return !slot.has_report[origin] && IsReporting(origin, slot.end_time);
-    });
-    if (missing_count * kOriginsPerMissingReport > std::ssize(link.paths.origins))
-      sum.queue_delay = 0us;
+    if (LacksReports(link, slot)) sum.queue_delay = 0us;
     CapacityEstimator& estimator = link.estimator;
     if (estimator.is_measuring_drop()) sum.stolen_fraction = FindMedianStolenFraction(link, slot);
     estimator.AddSlot(sum);

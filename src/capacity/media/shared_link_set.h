@@ -45,6 +45,7 @@ class SharedLinkSet {
     bool is_declared = false;
     CapacityEstimator estimator;
     Rate recent_rate;            // The mean of the last few slots.
+    bool is_dominated = false;   // A narrower link has most of its paths.
     bool was_explained = false;  // In the last slot, the queues of wider links explained its delay.
   };
 
@@ -71,6 +72,8 @@ class SharedLinkSet {
   };
 
   bool IsReporting(size_t origin, Instant now) const;
+  // Whether so many reports are missing that the sum of `link` must not become a limit.
+  bool LacksReports(const Link& link, const PendingSlot& slot) const;
   static bool IsFull(const Link& link);
   void EvaluateSlot(const PendingSlot& slot);
   static double FindMedianStolenFraction(const Link& link, const PendingSlot& slot);
@@ -82,6 +85,7 @@ class SharedLinkSet {
   std::vector<size_t> widest_first_;   // Indexes of links_.
   std::vector<Instant> report_times_;  // By origin.
   std::map<int64_t, PendingSlot> pending_slots_;
+  Instant advance_time_;
   int64_t next_slot_ = 0;
   Instant slot_end_time_;  // Of the last evaluated slot, on this node's clock.
   PathGrid<Rate> media_rates_;

@@ -16,7 +16,12 @@ TcpStatistics ReadTcpStatistics(int descriptor) {
   socklen_t size = sizeof(info);
   getsockopt(descriptor, IPPROTO_TCP, TCP_INFO, &info, &size);
   const Bytes segment_size(info.tcpi_snd_mss);
-  const Bytes acknowledged = 1_B * info.tcpi_bytes_acked + segment_size * info.tcpi_sacked;
+  // With a large MTU, most segments are far shorter than segment_size.
+  const Bytes outstanding =
+      1_B * (info.tcpi_bytes_sent - info.tcpi_bytes_retrans) - 1_B * info.tcpi_bytes_acked;
+  const Bytes mean_segment_size =
+      std::clamp(outstanding / std::max(info.tcpi_unacked, 1U), 0_B, segment_size);
+  const Bytes acknowledged = 1_B * info.tcpi_bytes_acked + mean_segment_size * info.tcpi_sacked;
   // Both are upper bounds: segments can be short, and the total includes what a local queue
   // dropped.
   const Bytes in_flight =

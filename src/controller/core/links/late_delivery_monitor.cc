@@ -62,7 +62,9 @@ void LateDeliveryMonitor::HandleMessage(NodeIndex relay, const pb::NodeMessage& 
   for (const pb::LatePath& report : message.late_paths()) {
     const std::optional<NodeIndex> origin = context_.nodes.FindNode(report.origin());
     if (!origin) continue;
-    LatePath& path = late_paths_[{*origin, relay}];
+    // This leader does not know whether a link has explained the earlier part of the backlog.
+    LatePath& path =
+        late_paths_.try_emplace({*origin, relay}, context_.now - kMinLateDuration).first->second;
     path = {std::max(path.start_time, context_.now - Duration(report.duration_us())),
             context_.now + kReportLifetime, Rate(report.delivered_bps()),
             Duration(report.backlog_us())};
@@ -199,7 +201,12 @@ void LateDeliveryMonitor::LimitPaths(NodeIndex node, const std::vector<NodePair>
   const bool is_whole_node = peers.size() > 1 && 2 * peers.size() > all_peers.size();
   const bool is_starved = GetStarvation(node) != StarvationLevel::kNone;
   if ((!is_whole_node || is_starved) && duration < kMinConnectionLateDuration) return;
-  if (is_starved && 2 * endangered_count <= paths.size()) return;
+  if (GetStarvation(node) == StarvationLevel::kSevere && 2 * endangered_count <= paths.size())
+    return;
+  // Under a hypervisor's steal, the rate varies too much for a limit. The streams that run out of
+  // video fail over by themselves.
+  const uint32_t stolen_percent = sessions_.GetReportedCapacity(node).egress().stolen_cpu_percent();
+  if (ClassifyStarvation(stolen_percent / 100.0) == StarvationLevel::kSevere) return;
   if (is_whole_node && peers.size() < all_peers.size()) {
     rate = rate * std::ssize(all_peers) / std::ssize(peers);
     peers = all_peers;

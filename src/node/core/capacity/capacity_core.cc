@@ -277,6 +277,7 @@ void CapacityCore::ReportCapacity() {
     reported.set_used_bps(link.media_rate.count());
     reported.set_withheld_cpu_percent(ConvertToPercent(
         std::max(lateness_meter_.FindPeakFraction(), steal_meter_.FindPeakFraction())));
+    reported.set_stolen_cpu_percent(ConvertToPercent(steal_meter_.FindPeakFraction()));
     reported.set_lacks_timestamps(LacksTimestamps());
     has_changed |= reported.limit_bps() != former.limit_bps() ||
                    reported.measured_bps() != former.measured_bps();
