@@ -93,11 +93,29 @@ Real processes on `regional`, with a relay kill and a 40% drop of another relay'
 | Whole copies for titles of up to two slots; reverted | Their fast fills took full origins: 315 refusals in `release_on_busy_origins.toml`, and 138 after this reversion, the next row and the varying floors together |
 | A slow window claims its catch-up rate, and seek windows open during the burst | 100,000 plays in 10 s: from 4,215 viewers below the top to none, together with that reversion |
 
+## Renditions of small buffers
+
+A copy had only the top and the lowest rendition, so an audience in between was not cached. `AudienceIndex` and `DemandEstimator` now count by the viewer's best rendition, and
+each rendition of a cohort is a demand of its own. They share the title's span, and so the lowest fill. With 12,000 viewers of 1, 2 and 8 MiB on 30 relays, refusals fell from 32% to 18%,
+and moved from the origins to the relays' floor limit, which all relays then reach.
+
+## Catching up
+
+The long release stayed at 94 to 97% for four minutes, although its windows need 1,040 Gb and its origins carry 19 Gb/s beside their spare. The fills counted as floors,
+and at their least speed they already took the floor limit, so few were accelerated.
+
+| Change | Fewest at the top |
+|---|---|
+| Before | 94.1% |
+| The rate above `kMinFillSpeed` is no floor | 96.1%. In the HD episode, from 2.9% below the top to none in the window |
+| Each cohort's first window before any second one | 97.7% |
+| With [varying sizes](window-memory.md), a rate of 4, 2 and 1 times the present size in 20 s | 95.9, 97.2 and 98.2% |
+
+We expected faster windows to help. They did not, probably because the link's rate is the same and more slow windows overshoot less; we did not trace it.
+
 ## Remaining steps
 
-1. Let relays fill from each other, or stop counting the top rendition's fills as floors, since a drop can stop them. Either would cover a new title's positions sooner.
-2. A window reserves its largest buffer for all of its life, so it holds 45 to 55% of its slot on average. A buffer profile in the ledger would nearly double the cache.
-3. A floor backup needs only the lowest rendition, apart from the frames before its switch. Holding only that would save 40% of a cohort's memory.
-4. Cache the rendition that a cohort's viewers can play. One whose buffers exclude the top is not cached at all.
-5. `plan` of the three-hour evening was stopped at the full size after 12 minutes on a shared core, at under 40%. In a tenth, most of the time goes to rasterizing the schedules of two-hour titles.
-6. Run the fault matrices and TSan with a release.
+1. Let relays fill from each other, which would cover a new title's positions sooner.
+2. Run the fault matrices and TSan with a release.
+
+[Window memory](window-memory.md) has the later work on the caches' capacity.

@@ -185,8 +185,12 @@ void EncodeReservation(const PlannedStream& stream, pb::Reservation& message) {
   message.set_skipped_delay_us(reservation.skipped_delay.count());
   EncodeInitialGuard(reservation.initial_guard, message);
   message.set_cache_fill_id(reservation.cache_fill_id);
+  message.set_has_uncached_backup(reservation.has_uncached_backup);
   message.set_cohort_start_us(reservation.cohort.start_time.count());
   message.set_cohort_span_us(reservation.cohort.span.count());
+  if (reservation.window_size_fractions) {
+    message.set_window_size_fractions(*reservation.window_size_fractions);
+  }
   message.set_stopped_clock_us(reservation.stopped_position.time.count());
   message.set_stopped_offset(reservation.stopped_position.offset.count());
   message.set_queue_deadline_us(reservation.queue_deadline.count());
@@ -209,11 +213,16 @@ Reservation DecodeReservation(RenditionLadder ladder, const pb::Reservation& mes
       .initial_guard = {Duration(message.initial_guard_us()),
                         Duration(message.guard_growth_clock_us())},
       .cache_fill_id = message.cache_fill_id(),
+      .has_uncached_backup = message.has_uncached_backup(),
       .cohort = {Duration(message.cohort_span_us()), LedgerTime(message.cohort_start_us())},
       .stopped_position = {Duration(message.stopped_clock_us()), Bytes(message.stopped_offset())},
       .queue_deadline = LedgerTime(message.queue_deadline_us()),
       .fill_rate = Rate(message.fill_rate_bps()),
   };
+  if (!message.window_size_fractions().empty()) {
+    reservation.window_size_fractions =
+        std::make_shared<const std::string>(message.window_size_fractions());
+  }
   if (message.reserves_curve_rate()) reservation.policy = AdmissionPolicy::kPeak;
   if (message.reserves_remaining_peak()) reservation.policy = AdmissionPolicy::kRemainingPeak;
   std::vector<StreamSplice>& splices = reservation.splices;
@@ -275,6 +284,11 @@ void EncodePlan(const PlannedStream& stream, pb::ClockMode clock_mode, const Top
   if (stream.segment_window > 0s) EncodeSegments(stream, plan);
   plan.set_is_cache_fill(reservation.is_cache_fill());
   plan.set_is_cache_window(stream.window_schedule != nullptr);
+  if (reservation.window_size_fractions) {
+    plan.set_window_size_fractions(*reservation.window_size_fractions);
+    plan.set_cohort_clock_shift_us(
+        (reservation.clock_origin - reservation.cohort.start_time).count());
+  }
   EncodeInitialGuard(reservation.initial_guard, plan);
   plan.set_cache_fill_id(reservation.cache_fill_id);
 }

@@ -10,6 +10,7 @@
 #include "admission/topology.h"
 #include "base/admission_config.h"
 #include "catalog/title_registry.h"
+#include "protocol/window_size.h"
 #include "smoothing/hop_schedule.h"
 #include "smoothing/splice.h"
 
@@ -43,7 +44,9 @@ struct Reservation {
   Duration skipped_delay{};
   InitialGuard initial_guard;
   StreamId cache_fill_id = 0;
-  Cohort cohort;  // Of a cache fill, or of the one that supplies the stream.
+  bool has_uncached_backup = false;  // The backup relay of a cached stream would use path.origin.
+  Cohort cohort;                     // Of a cache fill, or of the one that supplies the stream.
+  std::shared_ptr<const std::string> window_size_fractions;  // Null unless this is a window.
 
   SchedulePoint stopped_position;
   LedgerTime queue_deadline{};
@@ -54,10 +57,25 @@ struct Reservation {
   bool is_cached() const { return cache_fill_id != 0; }
   bool has_varying_floor() const { return varying_floor.max_rate > Rate(); }
   bool uses_origin() const { return fetch_floor > Rate(); }
+  bool needs_origin() const { return uses_origin() || has_uncached_backup; }
   bool is_protected() const {
     return (path.backup_relay || is_cache_fill()) && (path.backup_origin || !uses_origin());
   }
   uint32_t rendition() const { return splices.empty() ? 0 : splices.back().rendition; }
+  // The part of relay_buffer_size that the relay uses at `time`.
+  Bytes GetBufferSize(LedgerTime time) const {
+    if (!window_size_fractions) return relay_buffer_size;
+    return GetWindowSize(relay_buffer_size, *window_size_fractions, time - cohort.start_time);
+  }
+  // What a window reserves in the interval from `time`, in which its relay's clock may be late.
+  Bytes GetReservedBufferSize(LedgerTime time) const {
+    return std::max(GetBufferSize(time - kWindowSizeInterval), GetBufferSize(time));
+  }
+  // From then on, GetReservedBufferSize is constant.
+  LedgerTime GetFinalBufferTime() const {
+    return cohort.start_time +
+           (window_size_fractions ? std::ssize(*window_size_fractions) : 0) * kWindowSizeInterval;
+  }
   // The stream clock and the viewer's offset when the plan begins.
   SchedulePoint GetStartPoint() const {
     if (!send) return stopped_position;
@@ -125,6 +143,8 @@ struct PlannedStream {
   Duration segment_window{};      // As in pb::StreamRequest.
   Duration segment_lead{};        // See admission/segments.h; 0 without a segment_window.
   RenditionRange renditions;
+  // renditions.best when the stream entered the StreamTable. Caches count it as a viewer of this.
+  uint32_t demanded_rendition = 0;
   std::optional<NodeIndex> preferred_relay;  // The relay that took the play. Not in the log.
 
   Reservation reservation;
@@ -147,6 +167,13 @@ struct PlannedStream {
     return ladder[rendition].schedules()[index].curve_rate();
   }
   Rate GetFloor() const { return GetCurveRate(renditions.lowest); }
+  // What the window `plan` reserves above kMinFillSpeed. A drop takes that back before it suspends
+  // a stream, so it is no part of a link's floors.
+  Rate GetCatchUpRate(const Reservation& plan) const {
+    if (!plan.is_cache_fill() || plan.cohort.is_whole()) return {};
+    return std::max(plan.fetch_floor - ladder[plan.rendition()].mean_rate().ScaleBy(kMinFillSpeed),
+                    Rate());
+  }
   // By how much the mean of a varying floor exceeds the constant part that `plan` reserves.
   Rate GetUnreservedFloor(const Reservation& plan) const {
     if (!plan.has_varying_floor()) return {};

@@ -24,6 +24,7 @@ const PlannedStream& StreamTable::Insert(PlannedStream stream) {
   entries_by_relay_.AppendEntry();
   entries_by_origin_.AppendEntry();
   entry.title_version = stream.title_version();
+  stream.demanded_rendition = stream.renditions.best;
   entry.stream = std::make_unique<PlannedStream>(std::move(stream));
   return *entry.stream;
 }
@@ -165,7 +166,7 @@ void StreamTable::SetSharedLink(SharedLinkIndex index, LinkScope scope) {
   std::vector<const PlannedStream*> streams;
   for (const StreamTableEntry& entry : entries().first(has_new_members ? entries_.size() : 0)) {
     const StreamPath& path = entry.path;
-    if (entry.uses_origin &&
+    if ((entry.uses_origin || entry.has_uncached_backup) &&
         (is_changed(path.origin, path.relay) || is_changed(path.origin, path.backup_relay) ||
          is_changed(path.backup_origin, path.relay))) {
       streams.push_back(entry.stream.get());
@@ -287,6 +288,7 @@ Reservation StreamTable::ExchangeReservation(StreamTableEntry& entry, Reservatio
   entry.is_cached = stream.reservation.is_cached();
   entry.is_cache_fill = stream.reservation.is_cache_fill();
   entry.uses_origin = stream.reservation.uses_origin();
+  entry.has_uncached_backup = stream.reservation.has_uncached_backup;
   entry.is_guest =
       entry.has_path && ledger_.topology().FindRegionOfRelay(entry.path.relay) != stream.region;
   const auto index = static_cast<uint32_t>(&entry - entries_.data());

@@ -28,6 +28,7 @@ struct StreamTableEntry {
   bool is_cached = false;
   bool is_cache_fill = false;
   bool uses_origin = false;
+  bool has_uncached_backup = false;
   bool is_guest = false;  // Its relay is in another region.
   bool is_pending = false;
   // The earliest times of the next background attempts.

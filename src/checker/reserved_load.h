@@ -6,6 +6,7 @@
 
 #include "catalog/title.h"
 #include "protocol/reservation.pb.h"
+#include "protocol/window_size.h"
 
 namespace wavelength {
 
@@ -56,5 +57,11 @@ class ReservedSchedules {
   Hop send_;
   Hop fetch_;
 };
+
+// What the reservation holds of its relay's buffer at the ledger time `time`.
+inline Bytes GetBufferSize(const pb::Reservation& reservation, Duration time) {
+  return GetWindowSize(Bytes(reservation.relay_buffer_bytes()), reservation.window_size_fractions(),
+                       time - Duration(reservation.cohort_start_us()));
+}
 
 }  // namespace wavelength

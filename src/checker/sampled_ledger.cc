@@ -367,7 +367,11 @@ std::vector<SampledLedger::Claim> SampledLedger::AddReservation(const pb::Reserv
     add_claim(relay.egress, {}, rates.send);
     AddIntervalLoad(relay.egress, peaks.send, sign);
   }
-  add_buffer_claim(relay.buffer, {}, reservation.relay_buffer_bytes());
+  const bool is_window = !reservation.window_size_fractions().empty();
+  if (is_window) AddWindowSizes(relay, reservation, sign);
+  add_buffer_claim(
+      relay.buffer, {},
+      sign * UpdateWindowPeak(relay) + (is_window ? 0 : reservation.relay_buffer_bytes()));
   if (reads_origin) {
     add_claim(relay.ingress, {}, rates.fetch);
     AddIntervalLoad(relay.ingress, peaks.fetch, sign);
@@ -393,13 +397,33 @@ std::vector<SampledLedger::Claim> SampledLedger::AddReservation(const pb::Reserv
     }
   }
   add_claim(backup.egress, path.relay(), backup_rates);
+  if (const int64_t change = UpdateWindowPeak(backup); change != 0) {
+    AddLoad({&backup.buffer, {}}, 1, {&change, 1}, 1);
+  }
   add_buffer_claim(backup.buffer, path.relay(), reservation.backup_buffer_bytes());
   if (reads_origin) {
     add_claim(backup.ingress, path.relay(), backup_rates);
     add_backup_claims(path.relay(), ListUpstreamLinks(path.origin(), path.backup_relay()),
                       rates.send);
+  } else if (reservation.has_uncached_backup()) {
+    add_claim(backup.ingress, path.relay(), backup_rates);
+    for (Resource* link : ListUpstreamLinks(path.origin(), path.backup_relay()))
+      add_claim(*link, path.relay(), rates.send);
   }
   return claims;
+}
+
+void SampledLedger::AddWindowSizes(Node& relay, const pb::Reservation& window, int sign) const {
+  relay.window_sizes.resize(sample_times_.size());
+  for (size_t index = first_future_index_; index < sample_times_.size(); ++index) {
+    relay.window_sizes[index] += sign * GetBufferSize(window, sample_times_[index]).count();
+  }
+}
+
+int64_t SampledLedger::UpdateWindowPeak(Node& relay) const {
+  if (relay.window_sizes.empty()) return 0;
+  const int64_t peak = FindMaxSample(std::span(relay.window_sizes).subspan(first_future_index_));
+  return peak - std::exchange(relay.window_peak, peak);
 }
 
 void SampledLedger::AddLoad(const Claim& claim, size_t series_size,

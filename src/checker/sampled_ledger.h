@@ -77,6 +77,9 @@ class SampledLedger {
     Resource egress;
     Resource ingress;
     Resource buffer;
+    // The sum of the buffers of its cache windows by sample, and the peak that `buffer` includes.
+    std::vector<int64_t> window_sizes;
+    int64_t window_peak = 0;
     bool permits_floor_backups = false;
   };
 
@@ -104,6 +107,9 @@ class SampledLedger {
   const std::vector<Resource*>& ListUpstreamLinks(uint32_t origin, uint32_t relay);
   // Adds the reservation's load times `sign`. Returns no claims if the reservation is malformed.
   std::vector<Claim> AddReservation(const pb::Reservation& reservation, int sign);
+  void AddWindowSizes(Node& relay, const pb::Reservation& window, int sign) const;
+  // Sets window_peak to the peak from now on, and returns its change.
+  int64_t UpdateWindowPeak(Node& relay) const;
   // These two add `samples` to the end of a series.
   void AddLoad(const Claim& claim, size_t series_size, std::span<const int64_t> samples, int sign);
   void AddIntervalLoad(Resource& link, std::span<const int64_t> samples, int sign) const;

@@ -72,7 +72,7 @@ class Window {
     Bytes head_offset = first_offset;
     for (size_t index = 1; index < ranges_.size(); ++index) {
       const auto [low, high, min_head_offset] = ranges_[index];
-      const Bytes max_offset = low + Bytes(first_.relay_buffer_bytes());
+      const Bytes max_offset = low + GetBufferSize(first_, GetTime(index));
       head_offset =
           std::min(head_offset + SumReservedSize(GetTime(index - 1), GetTime(index)), max_offset);
       if (low >= first_offset && high <= max_offset && min_head_offset <= head_offset) continue;
@@ -178,7 +178,8 @@ void CheckShardWindows(const std::vector<TimedBatch>& log, const TitlesByVersion
       }
     };
     add_reader(reservation.path().relay());
-    if (reservation.path().has_backup_relay()) add_reader(reservation.path().backup_relay());
+    if (reservation.path().has_backup_relay() && !reservation.has_uncached_backup())
+      add_reader(reservation.path().backup_relay());
   }
   for (auto& [key, window] : windows) window.CheckReaders(violations);
 }

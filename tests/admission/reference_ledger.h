@@ -3,6 +3,7 @@
 #include <gtest/gtest.h>
 
 #include "protocol/timing.h"
+#include "protocol/window_size.h"
 #include "tests/admission/test_network.h"
 
 namespace wavelength {
@@ -31,9 +32,10 @@ class ReferenceLedger {
       const bool moves_relay = failed_node == path.relay() && path.has_backup_relay();
       const bool moves_origin = failed_node == path.origin() && path.has_backup_origin();
       const int64_t send = FindRate(send_steps, reservation.send_floor_bps(), time);
-      const int64_t fetch = moves_relay && reservation.cache_fill_id() == 0
-                                ? send
-                                : FindRate(fetch_steps, reservation.fetch_floor_bps(), time);
+      const int64_t fetch =
+          moves_relay && (reservation.cache_fill_id() == 0 || reservation.has_uncached_backup())
+              ? send
+              : FindRate(fetch_steps, reservation.fetch_floor_bps(), time);
       const NodeIndex relay = moves_relay ? path.backup_relay() : path.relay();
       const auto varying_floor =
           static_cast<int64_t>(double{reservation.floor_fraction()} * static_cast<double>(send));
@@ -44,7 +46,11 @@ class ReferenceLedger {
       loads[{relay, ResourceKind::kEgress}] += std::min(send, max_relay_rate);
       loads[{relay, ResourceKind::kIngress}] += std::min(fetch, max_relay_rate);
       loads[{relay, ResourceKind::kBuffer}] +=
-          moves_relay ? reservation.backup_buffer_bytes() : reservation.relay_buffer_bytes();
+          moves_relay ? reservation.backup_buffer_bytes()
+                      : GetWindowSize(Bytes(reservation.relay_buffer_bytes()),
+                                      reservation.window_size_fractions(),
+                                      time - LedgerTime(reservation.cohort_start_us()))
+                            .count();
       const NodeIndex origin = moves_origin ? path.backup_origin() : path.origin();
       loads[{origin, ResourceKind::kEgress}] += fetch;
       for (size_t i = 0; i < network_.links.size(); ++i) {

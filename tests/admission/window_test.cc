@@ -3,6 +3,7 @@
 
 #include <ranges>
 
+#include "protocol/window_size.h"
 #include "smoothing/polyline.h"
 #include "tests/admission/reference_ledger.h"
 
@@ -73,9 +74,17 @@ class WindowTest : public testing::Test {
     for (const auto [clock, offset] : DecodePolyline(plan.send_schedule())) {
       const LedgerTime time = LedgerTime(network.log.at(id).clock_origin_us()) + clock;
       if (time < network.now || offset.count() < splice.stream_offset()) continue;
-      const Bytes head_offset =
-          EvaluatePolyline(head, time - LedgerTime(network.log.at(window_id).clock_origin_us()));
-      const Bytes tail_offset = std::max(head_offset - Bytes(window.relay_buffer_bytes()), 0_B);
+      const Duration window_clock = time - LedgerTime(network.log.at(window_id).clock_origin_us());
+      const Bytes head_offset = EvaluatePolyline(head, window_clock);
+      // A byte that the relay has discarded does not return when the window grows.
+      Bytes tail_offset;
+      const Duration clock_shift(window.cohort_clock_shift_us());
+      for (Duration earlier = std::max(window_clock - 64s, 0us); earlier <= window_clock;
+           earlier += 4s) {
+        const Bytes size = GetWindowSize(Bytes(window.relay_buffer_bytes()),
+                                         window.window_size_fractions(), earlier + clock_shift);
+        tail_offset = std::max(tail_offset, EvaluatePolyline(head, earlier) - size);
+      }
       if (offset + shift > head_offset || offset + shift < tail_offset) {
         return testing::AssertionFailure()
                << "stream " << id << " needs offset " << (offset + shift).count() << " at clock "
@@ -94,7 +103,7 @@ class WindowTest : public testing::Test {
       const pb::Reservation& reservation = network.log.at(id);
       if (reservation.cache_fill_id() == 0) continue;
       ASSERT_TRUE(HoldsEveryByte(reservation.cache_fill_id(), id));
-      if (!reservation.path().has_backup_relay()) continue;
+      if (!reservation.path().has_backup_relay() || reservation.has_uncached_backup()) continue;
       const auto backup_id = std::ranges::find_if(fill_ids, [&](StreamId fill_id) {
         const pb::Reservation& fill = network.log.at(fill_id);
         return fill.path().relay() == reservation.path().backup_relay() &&
@@ -268,6 +277,83 @@ TEST_F(WindowTest, WindowsAreEvictedAfterTheirViewers) {
   }
   network.RunFor(130s);
   EXPECT_THAT(network.log, testing::IsEmpty());
+}
+
+TEST_F(WindowTest, CachesTheRenditionsThatSmallBuffersCanPlay) {
+  for (int index = 0; index < 1200; ++index) {
+    const Bytes buffer_size = index % 2 == 0 ? 512_KiB : 768_KiB;
+    ASSERT_EQ(GetRefusalReason(network.PlayTitle(0, network.MakeRequest(0s, buffer_size), 30s)),
+              std::nullopt);
+    if (index % 4 == 3) network.RunFor(50ms);
+  }
+  network.RunFor(60s);
+  EXPECT_EQ(FindViewers().size(), 1200);
+  EXPECT_GT(CountCachedViewers(), 1000);
+  EXPECT_THAT(
+      network.FindStreams([](const StreamSummary& summary) { return summary.rendition == 0; }),
+      testing::IsEmpty());
+  CheckWindows();
+}
+
+// The viewers start all over a title, and the caches cannot hold two copies of it.
+class ScatteredAudienceTest : public WindowTest {
+ protected:
+  ScatteredAudienceTest() : WindowTest(512_MiB) {
+    for (int index = 0; index < 900; ++index) {
+      const Duration position = FromSeconds(network.random.DrawUniform(0, 1800));
+      network.PlayTitle(0, network.MakeRequest(position), 30s);
+      network.RunFor(200ms);
+    }
+    network.RunFor(30s);
+  }
+
+  std::vector<StreamId> FindUncachedBackups() const {
+    std::vector<StreamId> ids = FindViewers();
+    std::erase_if(ids, [&](StreamId id) { return !network.log.at(id).has_uncached_backup(); });
+    return ids;
+  }
+};
+
+TEST_F(ScatteredAudienceTest, OriginsBackUpTheCohortsWithOneCopy) {
+  EXPECT_GT(FindUncachedBackups().size(), 50);
+  CheckWindows();
+  EXPECT_TRUE(ReferenceLedger(network).SurvivesAnyFailure());
+}
+
+TEST_F(ScatteredAudienceTest, WindowsShareTheSpaceOfTheirDemandingScenes) {
+  std::map<uint32_t, Bytes> max_size_sums;
+  for (const auto& [id, reservation] : network.log) {
+    if (reservation.fill_rate_bps() == 0) continue;
+    max_size_sums[reservation.path().relay()] += Bytes(reservation.relay_buffer_bytes());
+  }
+  EXPECT_GT(std::ranges::max(max_size_sums | std::views::values), 384_MiB);
+  CheckWindows();
+}
+
+TEST_F(ScatteredAudienceTest, ViewersOfAFailedRelayContinueFromAnOrigin) {
+  const std::vector<StreamId> ids = FindViewers();
+  ASSERT_THAT(FindUncachedBackups(), testing::Not(testing::IsEmpty()));
+  const NodeIndex relay = network.log.at(FindUncachedBackups().front()).path().relay();
+  network.SetAvailability(relay, NodeAvailability::kDown);
+  for (const StreamId id : ids) {
+    if (network.planner.SummarizeStream(id).path->relay != relay) continue;
+    ASSERT_FALSE(GetRefusalReason(network.ConfirmOutcome(network.planner.ContinueStream(
+        network.planner.EstimateProgress(id, network.now), relay, network.now))));
+    EXPECT_LT(network.planner.SummarizeStream(id).startup_delay, 1500ms);
+  }
+  network.RunFor(5s);
+  EXPECT_THAT(FindViewers(), testing::IsSupersetOf(ids));
+  CheckWindows();
+}
+
+TEST_F(ScatteredAudienceTest, UncachedBackupsLeaveAFailedOrigin) {
+  ASSERT_THAT(FindUncachedBackups(), testing::Not(testing::IsEmpty()));
+  const NodeIndex origin = network.log.at(FindUncachedBackups().front()).path().origin();
+  network.SetAvailability(origin, NodeAvailability::kDown);
+  network.RunFor(5s);
+  for (const StreamId id : FindUncachedBackups()) {
+    EXPECT_NE(network.log.at(id).path().origin(), origin);
+  }
 }
 
 TEST(WindowDisplacementTest, ALargerCohortTakesTheSlotsOfASmallOne) {

@@ -126,6 +126,18 @@ TEST_F(CapacityCheckerTest, CountsOnlyTheFloorOfAFloorBackup) {
   EXPECT_THAT(CountViolations(), IsOnly("overbooking"));
 }
 
+TEST_F(CapacityCheckerTest, CountsAnUncachedBackupOnItsOrigin) {
+  history.cluster.admission.min_relays_for_floor_backups = 2;
+  pb::Reservation& reservation = LogBurst(2, 10s);
+  reservation.mutable_path()->set_backup_relay(kRelay0);
+  reservation.mutable_path()->set_origin(kOrigin0);
+  reservation.set_has_floor_backup(true);
+  reservation.set_cache_fill_id(9);
+  EXPECT_THAT(CountViolations(), IsEmpty());
+  reservation.set_has_uncached_backup(true);
+  EXPECT_THAT(DescribeViolations(), ::testing::Contains(HasSubstr("origin-0/egress needs")));
+}
+
 TEST_F(CapacityCheckerTest, CountsAVaryingFloorOnItsBackup) {
   history.cluster.admission.min_relays_for_floor_backups = 2;
   pb::Reservation& reservation = LogBurst(2, 10s);

@@ -88,5 +88,30 @@ TEST_F(WindowCheckerTest, CatchesASlowedWindowUnlessADropSlowedIt) {
   EXPECT_THAT(DescribeViolations(), IsEmpty());
 }
 
+TEST_F(WindowCheckerTest, CatchesAWindowThatShrinksBelowItsReaders) {
+  pb::Reservation& window = *LogWindow(1500_kbps).mutable_reservation();
+  LogReader(3s, 2);
+  LogReader(13s, 3);
+  window.set_window_size_fractions("\xff\xc0");
+  EXPECT_THAT(DescribeViolations(), IsEmpty());
+  window.set_window_size_fractions("\xff\x80");
+  EXPECT_THAT(DescribeViolations(), ::testing::Contains(HasSubstr("readers of window")));
+}
+
+TEST_F(WindowCheckerTest, SumsTheSizesOfWindowsAtEachTime) {
+  const auto log_window = [&](StreamId id) {
+    pb::Reservation* window = LogInCohort(2s, id, 100_kbps).mutable_reservation();
+    window->set_fill_rate_bps(100'000);
+    window->set_relay_buffer_bytes((6_MiB).count());
+    window->set_window_size_fractions("\x10\xff\x10\x10");
+    return window;
+  };
+  log_window(kWindowId);
+  pb::Reservation* window = log_window(kWindowId + 1);
+  EXPECT_THAT(DescribeViolations(), ::testing::Contains(HasSubstr("relay-1/buffer")));
+  window->set_cohort_start_us(Duration(16s).count());
+  EXPECT_THAT(DescribeViolations(), IsEmpty());
+}
+
 }  // namespace
 }  // namespace wavelength

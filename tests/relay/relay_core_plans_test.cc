@@ -112,6 +112,20 @@ TEST_F(RelayCoreTest, WindowSuppliesAStreamFromABufferShorterThanTheTitle) {
   EXPECT_THAT(GetReports(pb::REPORT_OFF_PLAN), SizeIs(0));
 }
 
+TEST_F(RelayCoreTest, WindowFollowsItsSizesAlsoAfterItsLastRead) {
+  pb::StreamPlan window = MakeConstantRatePlan(100, kRate, 30s, /*lead=*/2s);
+  window.set_is_cache_fill(true);
+  window.set_is_cache_window(true);
+  window.set_relay_buffer_bytes((kRate * 20s).count());
+  window.set_window_size_fractions("\x33\xff\x66");  // 4, 20 and 8 s.
+  InstallPlan(window);
+  for (const auto& [delay, duration] : {std::pair(14s, 4s), {17s, 16s}, {9s, 8s}}) {
+    RunFor(delay);
+    EXPECT_NEAR(resources_.allocator().GetAllocatedSize().count(), (kRate * duration).count(),
+                (kRate * 1s + resources_.allocator().block_size() * 2).count());
+  }
+}
+
 TEST_F(RelayCoreTest, StreamBehindItsWindowGetsNoByteAndIsReported) {
   pb::StreamPlan window = MakeConstantRatePlan(100, kRate, 60s, /*lead=*/2s);
   window.set_is_cache_fill(true);

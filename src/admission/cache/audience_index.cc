@@ -11,10 +11,13 @@ void AudienceIndex::CountReservation(const PlannedStream& stream, int sign) {
   const Key key{stream.title_version(), stream.region->index};
   Audience& audience = audiences_[key];
   if (audience.viewer_count == 0) audience = {stream.title, stream.region};
-  const LedgerTime bin =
+  audience.rendition_counts.resize(stream.ladder.size());
+  audience.rendition_counts[stream.demanded_rendition] += sign;
+  const LedgerTime bin_start =
       Cohort::FromClockOrigin(reservation.GetClockOriginAt(reservation.planned_at),
                               Audience::kBinDuration)
           .start_time;
+  const std::pair bin(bin_start, stream.demanded_rendition);
   audience.viewer_counts[bin] += sign;
   if (audience.viewer_counts[bin] == 0) audience.viewer_counts.erase(bin);
   audience.viewer_count += sign;

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <boost/container/flat_map.hpp>
+#include <boost/container/small_vector.hpp>
 #include <boost/unordered/unordered_flat_map.hpp>
 #include <set>
 
@@ -16,7 +17,9 @@ struct Audience {
   std::shared_ptr<const PlacedTitle> title;
   const Region* region = nullptr;
   int64_t viewer_count = 0;
-  boost::container::flat_map<LedgerTime, int32_t> viewer_counts;  // By the start of a bin.
+  // By the start of a bin, and PlannedStream::demanded_rendition.
+  boost::container::flat_map<std::pair<LedgerTime, uint32_t>, int32_t> viewer_counts;
+  boost::container::small_vector<int32_t, 4> rendition_counts;  // Their sums by rendition.
 };
 
 // Counts the streams that play or are about to. One that is not playing counts as if it had

@@ -49,9 +49,10 @@ bool SuppliesSplice(const PlannedStream& fill, const PlannedStream& stream,
     // first. On the relays that it already relies on, it may wait for them.
     const StreamPath& path = stream.reservation.path;
     const NodeIndex relay = fill.reservation.path.relay;
-    const bool relies_on_fill = stream.reservation.is_cached() &&
-                                stream.reservation.cohort == fill.reservation.cohort &&
-                                (relay == path.relay || relay == path.backup_relay);
+    const bool relies_on_fill =
+        stream.reservation.is_cached() && stream.reservation.cohort == fill.reservation.cohort &&
+        (relay == path.relay ||
+         (relay == path.backup_relay && !stream.reservation.has_uncached_backup));
     const Bytes offset = reservation.stopped_position.offset + stream.client_buffer_size;
     return relies_on_fill || arrives_by(std::min(offset, end_offset), now);
   }
@@ -156,6 +157,20 @@ const PlannedStream* CachedCopy::FindFill(uint32_t rendition) const {
   return fill == fills.end() ? nullptr : *fill;
 }
 
+const PlannedStream* CachedCopy::FindBestFill() const {
+  const auto fill = std::ranges::min_element(
+      fills, {}, [](const PlannedStream* stream) { return stream->reservation.rendition(); });
+  return fill == fills.end() ? nullptr : *fill;
+}
+
+uint32_t CachedCopy::FindDemandedRendition() const {
+  uint32_t rendition = 0;
+  while (rendition + 1 < rendition_user_counts.size() && rendition_user_counts[rendition] == 0) {
+    ++rendition;
+  }
+  return rendition;
+}
+
 Bytes CachedCopy::SumSizes() const {
   Bytes size;
   for (const PlannedStream* fill : fills) size += fill->reservation.relay_buffer_size;
@@ -176,6 +191,8 @@ void CacheIndex::UpdateCopy(const PlannedStream& stream, NodeIndex relay, auto u
   CopiesByCohort& cohorts = copies_by_title_[stream.title_version()];
   CopiesByRelay& copies = cohorts[stream.reservation.cohort];
   CachedCopy& copy = copies[relay];
+  copy.rendition_user_counts.resize(stream.ladder.size());
+  copy.rendition_reader_counts.resize(stream.ladder.size());
   update(copy);
   const Reservation& reservation = stream.reservation;
   // A fill's completion or change of origin is not a use.
@@ -195,15 +212,23 @@ void CacheIndex::CountReservation(const PlannedStream& stream, int sign) {
     const auto count_user = [&](CachedCopy& copy) {
       copy.user_count += sign;
       if (reservation.send) copy.playing_user_count += sign;
+      for (uint32_t rendition = 0; rendition < stream.ladder.size(); ++rendition) {
+        if (rendition == stream.demanded_rendition ||
+            std::ranges::count(reservation.splices, rendition, &StreamSplice::rendition) > 0) {
+          copy.rendition_user_counts[rendition] += sign;
+        }
+      }
     };
     UpdateCopy(stream, path.relay, [&](CachedCopy& copy) {
       count_user(copy);
       copy.reader_count += sign;
+      copy.rendition_reader_counts[stream.demanded_rendition] += sign;
     });
-    if (path.backup_relay) UpdateCopy(stream, *path.backup_relay, count_user);
+    if (path.backup_relay && !reservation.has_uncached_backup)
+      UpdateCopy(stream, *path.backup_relay, count_user);
   } else if (reservation.is_cache_fill()) {
     RecordFillChange(path.relay);
-    relays_[path.relay].cached_size += reservation.relay_buffer_size * sign;
+    relays_[path.relay].occupancy.AddFill(reservation, sign, ledger_.now());
     if (reservation.rendition() + 1 == stream.ladder.size()) relays_[path.relay].copy_count += sign;
     UpdateCopy(stream, path.relay, [&](CachedCopy& copy) {
       std::erase(copy.fills, &stream);
@@ -246,6 +271,14 @@ int64_t CacheIndex::CountUsers(uint64_t title_version) const {
     for (const auto& [relay, copy] : copies) user_count += copy.user_count;
   }
   return user_count;
+}
+
+int64_t CacheIndex::CountReaders(uint64_t title_version) const {
+  int64_t reader_count = 0;
+  for (const auto& [cohort, copies] : GetCopies(title_version)) {
+    for (const auto& [relay, copy] : copies) reader_count += copy.reader_count;
+  }
+  return reader_count;
 }
 
 std::vector<const PlannedStream*> CacheIndex::ListFills() const {
@@ -337,7 +370,9 @@ Duration CacheIndex::ComputeFillDelay(const PlannedStream& stream, uint32_t keyf
   const StreamPath& path = stream.reservation.path;
   const Cohort cohort = stream.reservation.cohort;
   Duration delay{};
-  for (const NodeIndex relay : {path.relay, path.backup_relay.value_or(path.relay)}) {
+  const NodeIndex backup_relay =
+      stream.reservation.has_uncached_backup ? path.relay : path.backup_relay.value_or(path.relay);
+  for (const NodeIndex relay : {path.relay, backup_relay}) {
     const CachedCopy* copy = FindCopy(stream.title_version(), relay, cohort);
     const PlannedStream* fill = copy == nullptr ? nullptr : copy->FindFill(lowest);
     if (fill == nullptr) continue;

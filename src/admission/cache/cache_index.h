@@ -3,12 +3,10 @@
 #include <boost/container/flat_map.hpp>
 #include <map>
 
+#include "admission/cache/cache_occupancy.h"
 #include "admission/ledger/ledger.h"
 
 namespace wavelength {
-
-// The multiple of a rendition's mean rate below which the startups of most streams overtake a fill.
-inline constexpr double kMinFillSpeed = 2.5;
 
 inline bool ReadsWindow(const Reservation& reservation) {
   return reservation.is_cached() && !reservation.cohort.is_whole();
@@ -35,12 +33,19 @@ Reservation DraftFillAtRate(const PlannedStream& fill, Rate rate, LedgerTime now
 // The fills of one title on one relay for one cohort.
 struct CachedCopy {
   const PlannedStream* FindFill(uint32_t rendition) const;
-  Bytes SumSizes() const;  // Of the fills' buffers.
+  const PlannedStream* FindBestFill() const;  // Null if it has none.
+  // The best rendition that a user demands, or else the lowest.
+  uint32_t FindDemandedRendition() const;
+  Bytes SumSizes() const;  // Of the fills' largest buffers.
 
   std::vector<const PlannedStream*> fills;
   int64_t user_count = 0;    // Streams that read from it, or would after a failover.
   int64_t reader_count = 0;  // The former.
   int64_t playing_user_count = 0;
+  // By rendition: the users that demand it or have it in their splices, and the readers that
+  // demand it.
+  boost::container::small_vector<int32_t, 4> rendition_user_counts;
+  boost::container::small_vector<int32_t, 4> rendition_reader_counts;
   LedgerTime last_use_time{};
 };
 
@@ -72,6 +77,7 @@ class CacheIndex {
   bool HasCompleteCopy(uint64_t title_version, NodeIndex relay) const;
   // The sum of user_count over the title's copies.
   int64_t CountUsers(uint64_t title_version) const;
+  int64_t CountReaders(uint64_t title_version) const;  // The same for reader_count.
   // In ascending order.
   NodeList ListRelaysWithCopy(uint64_t title_version, const Region& region,
                               Cohort cohort = {}) const;
@@ -81,7 +87,10 @@ class CacheIndex {
   // The fills of `rendition` in the stream's region for every cohort that the stream is in.
   std::vector<const PlannedStream*> ListCohortFills(const PlannedStream& stream,
                                                     uint32_t rendition) const;
-  Bytes GetCachedSize(NodeIndex relay) const { return GetRelay(relay).cached_size; }
+  // The most that the relay's fills and `added_fills` will reserve of its buffer at any time.
+  Bytes ComputeCachedSize(NodeIndex relay, std::span<const Reservation> added_fills = {}) const {
+    return GetRelay(relay).occupancy.ComputePeakSize(ledger_.now(), added_fills);
+  }
   int CountCopies(NodeIndex relay) const { return GetRelay(relay).copy_count; }
 
   // The fill of reservation.rendition() on `relay`, if one copy there supplies every unsent byte in
@@ -112,13 +121,13 @@ class CacheIndex {
   using CopiesByCohort = boost::container::flat_map<Cohort, CopiesByRelay>;
 
   struct RelayCache {
-    Bytes cached_size;
+    CacheOccupancy occupancy;
     int copy_count = 0;
     uint64_t change_count = 0;
   };
 
-  RelayCache GetRelay(NodeIndex relay) const {
-    return relay < relays_.size() ? relays_[relay] : RelayCache();
+  const RelayCache& GetRelay(NodeIndex relay) const {
+    return relay < relays_.size() ? relays_[relay] : empty_relay_;
   }
   const CopiesByCohort& GetCopies(uint64_t title_version) const;
   void UpdateCopy(const PlannedStream& stream, NodeIndex relay, auto update);
@@ -128,6 +137,7 @@ class CacheIndex {
   const Ledger& ledger_;
   boost::container::flat_map<uint64_t, CopiesByCohort> copies_by_title_;
   std::vector<RelayCache> relays_;  // By node index.
+  RelayCache empty_relay_;
 };
 
 // Whether one origin's path to the relay of `stream` has room for every user of its title's copies.

@@ -21,7 +21,12 @@ constexpr Duration kIdleWindowLifetime = kWindowCatchUpTime;
 constexpr Duration kKeepDuration = 3s;
 constexpr Duration kDisplacementDuration = 30s;
 // Bounds the memory of the cached results, which a large catalog would otherwise grow.
-constexpr size_t kMaxWindowSizeCount = 100'000;
+constexpr size_t kMaxWindowSizeCount = 50'000;
+
+// Two copies of this size fill the slots before a relay's last one. A title gets them if they hold
+// that many times as many seconds for each byte.
+constexpr double kLargeCopySlotCount = (kCacheSlotCount - 1) / 2.0;
+constexpr double kMinLargeCopyGain = 1.5;
 
 // The fills of one title on all relays together take about this fraction of each link.
 constexpr double kFillLinkFraction = 0.2;
@@ -102,7 +107,9 @@ std::vector<CachePolicy::TitleDemand> CachePolicy::ListDemands() {
     if (fill->window_schedule) continue;
     const CachedCopy& copy = streams_.cache().GetCopy(*fill);
     TitleDemand& demand = demands[{fill->title_version(), fill->region->index}];
-    if (!demand.target.title) demand.target = {fill->title, fill->region};
+    if (!demand.target.title)
+      demand.target = {fill->title, fill->region, {}, copy.FindDemandedRendition()};
+    demand.target.rendition = std::min(demand.target.rendition, copy.FindDemandedRendition());
     if (fill == copy.fills.front()) demand.user_count += copy.user_count;
     // The viewers of a title that is no longer requested still need a backup.
     if (demand.user_count > 0) demand.copy_count = std::max<size_t>(demand.copy_count, 2);
@@ -161,7 +168,7 @@ std::set<ResourceId> CachePolicy::AddCopies(const CopyTarget& target, size_t cop
     if (!ledger_.topology().IsUp(relay)) continue;
     const bool has_copy =
         streams_.cache().FindCopy(target.title->title->version(), relay) != nullptr;
-    relays.emplace_back(has_copy ? Bytes(-1) : streams_.cache().GetCachedSize(relay), relay);
+    relays.emplace_back(has_copy ? Bytes(-1) : streams_.cache().ComputeCachedSize(relay), relay);
   }
   std::ranges::sort(relays);
   std::set<ResourceId> full_links;
@@ -172,7 +179,7 @@ std::set<ResourceId> CachePolicy::AddCopies(const CopyTarget& target, size_t cop
     if (!failure && --copy_count == 0) break;
     if (!IsOriginShortage(failure, relay)) continue;
     full_links.insert(*failure->resource);
-    if (missing_count++ == 0) missing_rate = ChooseFillRate(target, relay, 0);
+    if (missing_count++ == 0) missing_rate = ChooseFillRate(target, relay, target.rendition);
   }
   // The fill of the lowest rendition is slower than that of the top.
   AwaitViewerLinks(target, full_links, missing_rate * 2 * std::min(missing_count, copy_count));
@@ -182,7 +189,7 @@ std::set<ResourceId> CachePolicy::AddCopies(const CopyTarget& target, size_t cop
 bool CachePolicy::AwaitViewerLinks(const CopyTarget& target, std::set<ResourceId> full_links,
                                    Rate rate) {
   std::erase_if(full_links, [&](ResourceId link) {
-    return ComputeViewerLoad(link) < GetTopRate(*target.title).ScaleBy(kMinFillSpeed);
+    return ComputeViewerLoad(link) < target.GetViewerRate().ScaleBy(kMinFillSpeed);
   });
   AwaitFillLinks(target, full_links, rate);
   return !full_links.empty();
@@ -198,15 +205,26 @@ Rate CachePolicy::ComputeViewerLoad(ResourceId link) {
   return load;
 }
 
-PlacementFailure CachePolicy::CompleteCopy(const CopyTarget& target, NodeIndex relay) {
-  const Title& title = *target.title->title;
-  const CachedCopy* copy = streams_.cache().FindCopy(title.version(), relay, target.cohort);
-  Bytes cached_size = streams_.cache().GetCachedSize(relay);
+std::vector<Reservation> CachePolicy::DraftMissingFills(const CopyTarget& target, NodeIndex relay) {
+  const CachedCopy* copy =
+      streams_.cache().FindCopy(target.title->title->version(), relay, target.cohort);
   std::vector<Reservation> drafts;
   for (const uint32_t rendition : target.ListRenditions()) {
     if (copy != nullptr && copy->FindFill(rendition) != nullptr) continue;
-    cached_size += drafts.emplace_back(DraftFill(target, rendition)).relay_buffer_size;
+    drafts.push_back(DraftFill(target, rendition));
   }
+  return drafts;
+}
+
+Bytes CachePolicy::ComputeFreeSize(const CopyTarget& target, NodeIndex relay) {
+  return GetCacheSize(ledger_, relay) -
+         streams_.cache().ComputeCachedSize(relay, DraftMissingFills(target, relay));
+}
+
+PlacementFailure CachePolicy::CompleteCopy(const CopyTarget& target, NodeIndex relay) {
+  const Title& title = *target.title->title;
+  const std::vector<Reservation> drafts = DraftMissingFills(target, relay);
+  Bytes cached_size = streams_.cache().ComputeCachedSize(relay, drafts);
   const bool is_pinned = IsPinned(title.version());
   if (!is_pinned && !drafts.empty()) {
     cached_size += ComputeMissingPinnedSize(ledger_, streams_.cache(), pinned_titles_, relay);
@@ -242,19 +260,20 @@ Rate CachePolicy::ChooseFillRate(const CopyTarget& target, NodeIndex relay, uint
                                       kMinFillSpeed, kMaxFillSpeed));
 }
 
-Bytes CachePolicy::GetFillSize(const PlacedTitle& title, uint32_t rendition, Duration span) {
+WindowSizes CachePolicy::GetFillSizes(const PlacedTitle& title, uint32_t rendition, Duration span) {
   const RenditionLadder ladder = title.title->renditions();
-  if (span == 0s) return ladder[rendition].size();
-  Bytes& size = window_sizes_[{title.title->version(), rendition, span.count()}];
-  if (size == 0_B)
-    size = WindowBounds(ladder, rendition, span, ledger_.config().byte_scale).buffer_size();
-  return size;
+  if (span == 0s) return {ladder[rendition].size(), ladder[rendition].size()};
+  WindowSizes& sizes = window_sizes_[{title.title->version(), rendition, span.count()}];
+  if (!sizes.fractions) {
+    sizes = WindowBounds(ladder, rendition, ledger_.config().byte_scale).ComputeSizes(span);
+  }
+  return sizes;
 }
 
 Bytes CachePolicy::GetCopySize(const CopyTarget& target) {
   Bytes size;
   for (const uint32_t rendition : target.ListRenditions()) {
-    size += GetFillSize(*target.title, rendition, target.cohort.span);
+    size += GetFillSizes(*target.title, rendition, target.cohort.span).mean_size;
   }
   return size;
 }
@@ -270,7 +289,7 @@ std::optional<Duration> CachePolicy::ChooseSpan(const PlacedTitle& title, const 
   const auto compute_size = [&](int64_t bin_count) {
     Bytes size;
     for (const uint32_t rendition : ListCachedRenditions(title)) {
-      size += GetFillSize(title, rendition, bin_count * Audience::kBinDuration);
+      size += GetFillSizes(title, rendition, bin_count * Audience::kBinDuration).max_size;
     }
     return size;
   };
@@ -278,12 +297,20 @@ std::optional<Duration> CachePolicy::ChooseSpan(const PlacedTitle& title, const 
   constexpr int64_t kMinBinCount = 4;
   const auto bin_counts = std::views::iota(
       kMinBinCount, std::max(title.title->duration() / Audience::kBinDuration, kMinBinCount) + 1);
-  const auto end = std::ranges::partition_point(bin_counts, [&](int64_t count) {
-    return compute_size(count) <= cache_size / kCacheSlotCount;
-  });
-  const int64_t bin_count = kMinBinCount + std::max<int64_t>(end - bin_counts.begin() - 1, 0);
-  if (compute_size(0) <=
-      std::min(std::max(compute_size(bin_count), cache_size / kCacheSlotCount), cache_size)) {
+  const auto find_bin_count = [&](Bytes max_size) {
+    const auto end = std::ranges::partition_point(
+        bin_counts, [&](int64_t count) { return compute_size(count) <= max_size; });
+    return kMinBinCount + std::max<int64_t>(end - bin_counts.begin() - 1, 0);
+  };
+  const Bytes slot_size = cache_size / kCacheSlotCount;
+  int64_t bin_count = find_bin_count(slot_size);
+  // A title's most demanding scene can take most of a slot, whatever the span.
+  if (const int64_t long_count = find_bin_count(slot_size.ScaleBy(kLargeCopySlotCount));
+      static_cast<double>(long_count) >=
+      kMinLargeCopyGain * kLargeCopySlotCount * static_cast<double>(bin_count)) {
+    bin_count = long_count;
+  }
+  if (compute_size(0) <= std::min(std::max(compute_size(bin_count), slot_size), cache_size)) {
     span = 0s;
   } else if (compute_size(bin_count) <= cache_size) {
     span = bin_count * Audience::kBinDuration;
@@ -312,12 +339,13 @@ Reservation CachePolicy::DraftFill(const CopyTarget& target, uint32_t rendition)
                            target.cohort.is_whole() ? 0
                                                     : FindTailKeyframe(ladder[rendition], span,
                                                                        ledger_.now() - start_time)};
+  WindowSizes sizes = GetFillSizes(*target.title, rendition, span);
   return {.state = pb::STREAM_ADMITTED,
           .splices = {start},
           .clock_origin = ledger_.now(),
-          .relay_buffer_size = std::min(GetFillSize(*target.title, rendition, span),
-                                        ComputeEndOffset(ladder, start)),
-          .cohort = target.cohort};
+          .relay_buffer_size = sizes.max_size,
+          .cohort = target.cohort,
+          .window_size_fractions = std::move(sizes.fractions)};
 }
 
 PlacementFailure CachePolicy::StartFill(const CopyTarget& target, NodeIndex relay,
@@ -348,16 +376,21 @@ bool CachePolicy::ShouldEvict(const PlannedStream& fill, const CachedCopy& copy)
       ledger_.now() > cohort.end_time() + kMaxCohortOverrun + fill.ladder[0].duration()) {
     return true;
   }
+  const bool is_kept = pinned_titles_.contains(fill.title_version()) ||
+                       ledger_.now() < streams_.GetEntry(fill.id).kept_until;
+  const Duration idle_lifetime = cohort.is_whole() ? kIdleCopyLifetime : kIdleWindowLifetime;
+  // The copy's users all play other renditions.
+  if (!IsLowestRendition(&fill) && !is_kept && copy.user_count > 0 &&
+      copy.rendition_user_counts[fill.reservation.rendition()] == 0 &&
+      ledger_.now() > fill.reservation.clock_origin + idle_lifetime) {
+    return true;
+  }
   // A relay that is down may only be cut off from this leader, and still serve the copy's users.
   if (copy.playing_user_count > 0) return false;
   // A paused stream soon leaves its window anyway, and its resume finds another source.
   if (copy.user_count > 0 && (cohort.is_whole() || !fill.is_displaced)) return false;
   return availability == NodeAvailability::kDown || availability == NodeAvailability::kDraining ||
-         fill.is_displaced ||
-         (ledger_.now() - copy.last_use_time >
-              (cohort.is_whole() ? kIdleCopyLifetime : kIdleWindowLifetime) &&
-          !pinned_titles_.contains(fill.title_version()) &&
-          ledger_.now() >= streams_.GetEntry(fill.id).kept_until);
+         fill.is_displaced || (ledger_.now() - copy.last_use_time > idle_lifetime && !is_kept);
 }
 
 void CachePolicy::RetireFills(std::vector<StreamChange>& changes) {

@@ -14,10 +14,12 @@ namespace wavelength {
 struct CopyTarget {
   // The renditions of a copy's fills, in the order in which they start.
   RenditionList ListRenditions() const {
-    RenditionList renditions = ListCachedRenditions(*title);
+    RenditionList renditions = ListCachedRenditions(*title, rendition);
     if (is_lowest_only) renditions.resize(1);
     return renditions;
   }
+
+  Rate GetViewerRate() const { return title->title->renditions()[rendition].mean_rate(); }
 
   Rate SumMeanRates() const {
     Rate sum;
@@ -29,6 +31,7 @@ struct CopyTarget {
   std::shared_ptr<const PlacedTitle> title;
   const Region* region = nullptr;
   Cohort cohort;
+  uint32_t rendition = 0;  // The best that its viewers can play.
   bool is_lowest_only = false;
 };
 
@@ -51,8 +54,11 @@ class CachePolicy {
   bool IsPinned(uint64_t title_version) const { return pinned_titles_.contains(title_version); }
   // Starts the fills that the relay's copy lacks, as pending changes.
   PlacementFailure CompleteCopy(const CopyTarget& target, NodeIndex relay);
-  // The buffer that the fills of one copy reserve together.
+  // The buffer that the fills of one copy reserve together, on average over their lives.
   Bytes GetCopySize(const CopyTarget& target);
+  // The least that would ever be free of the relay's cache with that copy; negative if it does not
+  // fit.
+  Bytes ComputeFreeSize(const CopyTarget& target, NodeIndex relay);
   // The longest span of a cohort whose copy fits a slot of the region's caches: 0 if the whole
   // title does, and empty if no copy fits a cache.
   std::optional<Duration> ChooseSpan(const PlacedTitle& title, const Region& region);
@@ -95,7 +101,9 @@ class CachePolicy {
   Rate ChooseFillRate(const CopyTarget& target, NodeIndex relay, uint32_t rendition);
   // Without a path or a rate.
   Reservation DraftFill(const CopyTarget& target, uint32_t rendition);
-  Bytes GetFillSize(const PlacedTitle& title, uint32_t rendition, Duration span);
+  // The same for each fill that the relay's copy lacks.
+  std::vector<Reservation> DraftMissingFills(const CopyTarget& target, NodeIndex relay);
+  WindowSizes GetFillSizes(const PlacedTitle& title, uint32_t rendition, Duration span);
   PlacementFailure StartFill(const CopyTarget& target, NodeIndex relay, Reservation draft,
                              Rate rate);
   void RetireFills(std::vector<StreamChange>& changes);
@@ -115,7 +123,7 @@ class CachePolicy {
   const uint32_t shard_;
   PinnedTitles pinned_titles_;
   // Results of WindowBounds, by title version, rendition and span.
-  boost::unordered_flat_map<std::tuple<uint64_t, uint32_t, int64_t>, Bytes> window_sizes_;
+  boost::unordered_flat_map<std::tuple<uint64_t, uint32_t, int64_t>, WindowSizes> window_sizes_;
   // Results of ChooseSpan, by title version and cache size.
   boost::unordered_flat_map<std::pair<uint64_t, int64_t>, std::optional<Duration>> spans_;
   std::map<NodeIndex, Rate> window_seek_rates_;  // By origin.

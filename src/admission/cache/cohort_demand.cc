@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <cmath>
+#include <numeric>
 
 #include "admission/cache/copy_size.h"
 
@@ -37,6 +38,7 @@ void DemandEstimator::RecentPlays::AdvanceTo(LedgerTime now) {
   fast_start_count *= ComputeDecay(elapsed, kBurstInterval);
   refused_count *= ComputeDecay(elapsed, kRefusalTimeConstant);
   fast_refused_count *= ComputeDecay(elapsed, kBurstHorizon);
+  for (double& count : rendition_counts) count *= ComputeDecay(elapsed, kBurstHorizon);
 }
 
 double DemandEstimator::RecentPlays::EstimatePlaysPerSecond() const {
@@ -59,6 +61,8 @@ bool DemandEstimator::CountPlay(const PlannedStream& stream, bool is_refused, ui
   plays.region = stream.region;
   plays.AdvanceTo(ledger_.now());
   plays.last_request_time = ledger_.now();
+  plays.rendition_counts.resize(stream.ladder.size());
+  ++plays.rendition_counts[stream.demanded_rendition];
   if (is_refused) ++plays.fast_refused_count;
   if (is_refused && ++plays.refused_count >= AudienceIndex::kMinViewerCount) {
     refused_keys_.insert(key);
@@ -104,6 +108,16 @@ std::set<DemandEstimator::Key> DemandEstimator::ListLargeKeys() const {
   return keys;
 }
 
+DemandEstimator::RenditionCounts DemandEstimator::DividePlayCount(Key key, double count,
+                                                                  size_t rendition_count) const {
+  const auto entry = recent_plays_.find(key);
+  if (entry == recent_plays_.end()) return RenditionCounts(rendition_count);
+  RenditionCounts counts = entry->second.rendition_counts;
+  const double sum = std::accumulate(counts.begin(), counts.end(), 0.0);
+  for (double& share : counts) share = sum > 0 ? count * share / sum : 0;
+  return counts;
+}
+
 double DemandEstimator::EstimateExpectedCount(Key key) {
   const auto entry = recent_plays_.find(key);
   if (entry == recent_plays_.end()) return 0;
@@ -129,13 +143,21 @@ void DemandEstimator::AppendDemands(Key key, std::vector<CohortDemand>& demands)
   CopyTarget target = has_plays ? CopyTarget{plays->second.title, plays->second.region}
                                 : CopyTarget{audience->title, audience->region};
   const PlacedTitle& title = *target.title;
-  const double expected_count = EstimateExpectedCount(key);
-  const double refused_count = has_plays ? plays->second.refused_count : 0;
-  const double audience_count = std::max(expected_count, refused_count) +
-                                static_cast<double>(audience ? audience->viewer_count : 0);
+  const RenditionLadder ladder = title.title->renditions();
+  const RenditionCounts expected_counts =
+      DividePlayCount(key, EstimateExpectedCount(key), ladder.size());
+  const RenditionCounts refused_counts =
+      DividePlayCount(key, has_plays ? plays->second.refused_count : 0, ladder.size());
   // The other regions are assumed to have the same demand.
   const size_t region_count = ledger_.topology().regions().size();
-  const Rate rate = (GetTopRate(title) * region_count).ScaleBy(audience_count);
+  RenditionCounts counts(ladder.size());
+  Rate rate;
+  for (uint32_t rendition = 0; rendition < ladder.size(); ++rendition) {
+    counts[rendition] = std::max(expected_counts[rendition], refused_counts[rendition]) +
+                        (audience ? audience->rendition_counts[rendition] : 0);
+    rate += (ladder[rendition].mean_rate() * region_count).ScaleBy(counts[rendition]);
+  }
+  const double audience_count = std::accumulate(counts.begin(), counts.end(), 0.0);
   const Rate origin_limit = fills_.SumOriginLimits(target);
   if (target.region->up_relay_count == 0 || fills_.IsPinned(key.first) ||
       rate < std::min(SumFreeOriginRate(title), origin_limit).ScaleBy(kPopularRateFraction)) {
@@ -146,42 +168,47 @@ void DemandEstimator::AppendDemands(Key key, std::vector<CohortDemand>& demands)
   const Duration span = *chosen_span;
   const Duration duration = title.title->duration();
 
-  boost::container::flat_map<Cohort, CohortDemand> cohorts;
+  boost::container::flat_map<std::pair<Cohort, uint32_t>, CohortDemand> cohorts;
   if (audience != nullptr) {
     for (const auto& [bin, count] : audience->viewer_counts) {
-      cohorts[Cohort::FromClockOrigin(bin, span)].viewer_count += count;
+      cohorts[{Cohort::FromClockOrigin(bin.first, span), bin.second}].viewer_count += count;
     }
   }
-  for (const LedgerTime clock_origin : {now, now + 2 * kOpeningTime}) {
-    const auto previous = cohorts.find(Cohort::FromClockOrigin(clock_origin - span, span));
-    const int64_t previous_count =
-        previous != cohorts.end() && span > 0s ? previous->second.viewer_count : 0;
-    CohortDemand& demand = cohorts[Cohort::FromClockOrigin(clock_origin, span)];
-    demand.expected_count = expected_count;
-    demand.is_burst = burst_keys_.contains(key);
-    demand.eventual_count = static_cast<double>(previous_count) + refused_count;
-  }
-  const double cohort_count = span > 0s ? ToSeconds(duration + span) / ToSeconds(span) : 0;
-  const double mean_count = span > 0s ? audience_count / cohort_count : 0;
+  const double cohort_count = span > 0s ? ToSeconds(duration + span) / ToSeconds(span) : 1;
   // Whether two windows of `mean_rate` for every cohort and region fit the origins.
   const auto can_cover = [&](Rate mean_rate) {
     return (mean_rate * region_count).ScaleBy(2 * kSteadyWindowSpeed * cohort_count) <=
            origin_limit.ScaleBy(kMaxSeekRateFraction);
   };
-  const bool needs_seek_copies = rate > origin_limit && mean_count >= kMinSeekViewerCount &&
-                                 audiences_.large_keys().contains(key) &&
-                                 can_cover(title.title->renditions().back().mean_rate());
-  const bool expects_seeks = can_cover(target.SumMeanRates());
-  if (needs_seek_copies) {
+  const bool needs_seek_copies =
+      span > 0s && rate > origin_limit && audience_count / cohort_count >= kMinSeekViewerCount &&
+      audiences_.large_keys().contains(key) && can_cover(ladder.back().mean_rate());
+  for (uint32_t rendition = 0; rendition < ladder.size(); ++rendition) {
+    if (counts[rendition] == 0) continue;
+    for (const LedgerTime clock_origin : {now, now + 2 * kOpeningTime}) {
+      const auto previous =
+          cohorts.find({Cohort::FromClockOrigin(clock_origin - span, span), rendition});
+      const int64_t previous_count =
+          previous != cohorts.end() && span > 0s ? previous->second.viewer_count : 0;
+      CohortDemand& demand = cohorts[{Cohort::FromClockOrigin(clock_origin, span), rendition}];
+      demand.expected_count = expected_counts[rendition];
+      demand.is_burst = burst_keys_.contains(key);
+      demand.eventual_count = static_cast<double>(previous_count) + refused_counts[rendition];
+    }
+    if (!needs_seek_copies) continue;
+    target.rendition = rendition;
+    const double seek_count = can_cover(target.SumMeanRates())
+                                  ? kScatteredFraction * counts[rendition] / cohort_count
+                                  : 0;
     for (Cohort cohort = Cohort::FromClockOrigin(now - duration, span); cohort.start_time <= now;
          cohort.start_time += span) {
-      double& count = cohorts[cohort].eventual_count;
-      if (expects_seeks) count = std::max(count, kScatteredFraction * mean_count);
+      double& count = cohorts[{cohort, rendition}].eventual_count;
+      count = std::max(count, seek_count);
     }
   }
-  for (auto& [cohort, demand] : cohorts) {
-    if (span > 0s && now > cohort.end_time() + duration) continue;
-    target.cohort = cohort;
+  for (auto& [cohort_key, demand] : cohorts) {
+    std::tie(target.cohort, target.rendition) = cohort_key;
+    if (span > 0s && now > target.cohort.end_time() + duration) continue;
     demand.target = target;
     demand.needs_seek_copies = needs_seek_copies;
     demand.audience_count = audience_count;

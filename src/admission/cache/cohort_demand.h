@@ -7,7 +7,7 @@
 
 namespace wavelength {
 
-// The viewers that the copies of one cohort in one region would supply.
+// The viewers that the copies of one cohort and rendition in one region would supply.
 struct CohortDemand {
   // The number of viewers by which the cohort is compared with others.
   double GetRankedCount() const {
@@ -21,7 +21,8 @@ struct CohortDemand {
   double eventual_count = 0;  // From later plays, as many as the cohort before has, or from seeks.
   // The title's origins could not carry its audience, so a seek into the cohort needs a window.
   bool needs_seek_copies = false;
-  double audience_count = 0;  // Of the title in the region, with the expected plays.
+  double audience_count = 0;           // Of the title in the region, with the expected plays.
+  int min_copy_count = kMinCopyCount;  // 1 if the viewers are to have uncached backups.
 };
 
 // Estimates the demand of each cohort from the present streams and the recent play requests.
@@ -53,7 +54,8 @@ class DemandEstimator {
   // The audiences that may be worth a copy.
   std::set<Key> ListLargeKeys() const;
   // Appends the cohorts of an audience that have viewers, expect some, or need seek copies. It
-  // appends none if the title is pinned, or if its origins have ample capacity for it.
+  // appends them in ascending order, and none if the title is pinned, or if its origins have ample
+  // capacity for it.
   void AppendDemands(Key key, std::vector<CohortDemand>& demands);
 
  private:
@@ -68,10 +70,16 @@ class DemandEstimator {
     double fast_start_count = 0;    // The same with a shorter time constant.
     double refused_count = 0;       // Within about the span of a cohort.
     double fast_refused_count = 0;  // Within the horizon of a burst.
+    // By PlannedStream::demanded_rendition, within the horizon of a burst. Only the ratios matter.
+    boost::container::small_vector<double, 4> rendition_counts;
     LedgerTime time{};
     LedgerTime last_request_time{};
   };
 
+  using RenditionCounts = boost::container::small_vector<double, 4>;
+
+  // Divides `count` among the renditions as the recent plays are.
+  RenditionCounts DividePlayCount(Key key, double count, size_t rendition_count) const;
   double EstimateExpectedCount(Key key);
   // The rate of the title's origins that no stream has reserved.
   Rate SumFreeOriginRate(const PlacedTitle& title);

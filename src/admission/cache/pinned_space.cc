@@ -40,7 +40,7 @@ void MarkDisplacedCopies(Ledger& ledger, StreamTable& streams, const PinnedTitle
   for (auto& [relay, copies] : unpinned_copies) {
     const Bytes missing_size = ComputeMissingPinnedSize(ledger, cache, titles, relay);
     if (missing_size == 0_B) continue;
-    Bytes excess = cache.GetCachedSize(relay) + missing_size - GetCacheSize(ledger, relay);
+    Bytes excess = cache.ComputeCachedSize(relay) + missing_size - GetCacheSize(ledger, relay);
     std::ranges::stable_sort(copies, {}, &CachedCopy::user_count);
     for (const CachedCopy* copy : copies) {
       if (excess <= 0_B) break;

@@ -2,12 +2,11 @@
 
 #include <algorithm>
 
+#include "admission/cache/copy_size.h"
+
 namespace wavelength {
 namespace {
 
-// Windows are accelerated until a link's floors reach this fraction of their limit. The rest is
-// for new windows and for seeks.
-constexpr double kAcceleratedFloorFraction = 0.85;
 constexpr double kMaxIngressFraction = 0.2;
 
 // The number of windows of the same cohort and rendition in the region that started earlier.
@@ -29,13 +28,11 @@ int CountEarlierWindows(const CacheIndex& cache, const PlannedStream& window) {
 Rate ChooseCatchUpRate(Ledger& ledger, const Reservation& window) {
   const StreamPath& path = window.path;
   Rate rate = std::min(
-      window.relay_buffer_size / kWindowCatchUpTime,
+      window.GetBufferSize(ledger.now()) / kWindowCatchUpTime,
       Rate(ledger.GetLimit({path.relay, ResourceKind::kIngress})).ScaleBy(kMaxIngressFraction));
   for (LedgerResource* link : ledger.ListFetchLinks(path.origin, path.relay)) {
-    const auto free_floor =
-        static_cast<int64_t>(kAcceleratedFloorFraction * link->budget.floor_limit) -
-        link->GetBounds().floor;
-    const int64_t free_load = std::min<int64_t>(free_floor, link->FindHeadroom() * 3 / 4);
+    // The rest is for the spare that the fill adds, for new windows and for seeks.
+    const int64_t free_load = int64_t{link->FindHeadroom()} * 3 / 4;
     rate = std::min(rate, window.fetch_floor + Rate(ledger.scale().ConvertToAmount(free_load)));
   }
   return rate;
@@ -54,14 +51,15 @@ std::vector<const PlannedStream*> AccelerateWindows(Ledger& ledger, StreamTable&
                                       now + 2 * kWindowCatchUpTime) {
       continue;
     }
-    const int pair_index = CountEarlierWindows(streams.cache(), *fill) / 2;
+    const int copy_index = CountEarlierWindows(streams.cache(), *fill);
     // The plays that join a cohort start at the title's beginning.
-    if (pair_index > 0 && now < plan.cohort.end_time()) continue;
-    windows.emplace_back(pair_index, plan.rendition() == 0, plan.clock_origin, fill->id);
+    if (copy_index >= kMinCopyCount && now < plan.cohort.end_time()) continue;
+    windows.emplace_back(copy_index, plan.rendition() + 1 < fill->ladder.size(), plan.clock_origin,
+                         fill->id);
   }
   std::ranges::sort(windows);
   std::vector<const PlannedStream*> slow_windows;
-  for (const auto& [pair_index, is_top, start_time, id] : windows) {
+  for (const auto& [copy_index, is_above_lowest, start_time, id] : windows) {
     const StreamTableEntry& entry = streams.GetEntry(id);
     if (entry.is_pending || !entry.uses_origin || !ledger.topology().IsUp(entry.path.relay)) {
       continue;
@@ -71,7 +69,7 @@ std::vector<const PlannedStream*> AccelerateWindows(Ledger& ledger, StreamTable&
     if (rate > window.reservation.fill_rate * 2 &&
         !placer.ChangeFillRate(window, rate, Priority::kUpgrade)) {
       changes.push_back(window.MakePathChange(pb::CAUSE_CACHE_FILL));
-    } else if (pair_index == 0) {
+    } else if (copy_index < kMinCopyCount) {
       slow_windows.push_back(&window);
     }
   }

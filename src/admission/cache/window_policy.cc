@@ -13,16 +13,19 @@ namespace {
 // Less than WaitLists::kWaiterLifetime, so that a waiting window keeps its claims.
 constexpr Duration kRankingInterval = 1s;
 
-constexpr int kMinCopyCount = 2;  // A primary and a backup.
+// A cohort that would take more than this fraction of its origins' rate keeps a second copy. So two
+// cohorts on a failed relay need no more spare than the failure of one of four origins does.
+constexpr double kMaxUncachedBackupFraction = 0.125;
 // A relay's last slot is only for a copy that would carry this fraction of its egress, so that a
 // release finds one on every relay.
 constexpr double kMinLastSlotEgressFraction = 0.25;
-// The slots that remain are for cohorts that start before the earlier ones have ended.
-constexpr double kRankedSlotFraction = 0.9;
+// The mean sizes of the ranked cohorts' copies sum to this fraction of a region's cache. The rest
+// is for the last slots, and for the most demanding scene of each relay's windows.
+constexpr double kRankedCacheFraction = 0.55;
 // Seek copies leave the rest of a region's cache to the top rendition.
 constexpr double kMaxSeekCopyFraction = 0.5;
 // Other titles compete for a relay's free egress, so a cohort counts on this fraction of it.
-constexpr double kUsableEgressFraction = 0.5;
+constexpr double kUsableEgressFraction = 0.8;
 // A cohort's size varies by less than this factor, so no two cohorts displace each other in turn.
 constexpr double kMinDisplacementGain = 2;
 
@@ -32,17 +35,37 @@ constexpr Duration kMinCopyAge = 3 * kWindowCatchUpTime;
 constexpr Duration kTypicalBufferDuration = 17s;  // Of a client.
 constexpr size_t kMaxMoveAttemptCount = 128;
 
-Rate GetPeakRate(const PlacedTitle& title) {
-  const Rendition& top = title.title->renditions()[0];
-  return top
-      .schedules()[top.FindScheduleIndex(top.mean_rate() * kTypicalBufferDuration).value_or(0)]
-      .curve_rate();
+Rate GetPeakRate(const CopyTarget& target) {
+  const Rendition& rendition = target.title->title->renditions()[target.rendition];
+  const auto index = rendition.FindScheduleIndex(rendition.mean_rate() * kTypicalBufferDuration);
+  return rendition.schedules()[index.value_or(0)].curve_rate();
 }
 
 Rate ComputeEgressRate(const CohortDemand& demand) {
-  const PlacedTitle& title = *demand.target.title;
-  return GetTopRate(title) * demand.viewer_count +
-         (demand.is_burst ? GetPeakRate(title) : GetTopRate(title)).ScaleBy(demand.expected_count);
+  const Rate rate = demand.target.GetViewerRate();
+  return rate * demand.viewer_count +
+         (demand.is_burst ? GetPeakRate(demand.target) : rate).ScaleBy(demand.expected_count);
+}
+
+// The copies that have all fills of `target`.
+int64_t CountCopies(const CacheIndex& cache, const CopyTarget& target) {
+  const uint64_t version = target.title->title->version();
+  return std::ranges::count_if(
+      cache.ListRelaysWithCopy(version, *target.region, target.cohort), [&](NodeIndex relay) {
+        return cache.FindCopy(version, relay, target.cohort)->FindFill(target.rendition) != nullptr;
+      });
+}
+
+// One demand for each title and cohort. Those of a cohort's renditions are adjacent.
+std::vector<const CohortDemand*> ListDistinctCohorts(std::span<const CohortDemand> demands) {
+  std::vector<const CohortDemand*> distinct;
+  for (const CohortDemand& demand : demands) {
+    if (distinct.empty() || distinct.back()->target.title != demand.target.title ||
+        distinct.back()->target.cohort != demand.target.cohort) {
+      distinct.push_back(&demand);
+    }
+  }
+  return distinct;
 }
 
 // Whether a new copy would supply enough viewers for long enough to be worth its fills.
@@ -83,7 +106,8 @@ bool WindowPolicy::IsWindowOpening(const PlannedStream& stream) {
   // The first windows are about to take the capacity that they have claimed.
   if (relays.size() < kMinCopyCount) return !full_origins_.empty() || !relays.empty();
   return std::ranges::any_of(relays, [&](NodeIndex relay) {
-    const PlannedStream* fill = cache.FindCopy(stream.title_version(), relay, cohort)->FindFill(0);
+    const PlannedStream* fill =
+        cache.FindCopy(stream.title_version(), relay, cohort)->FindFill(stream.demanded_rendition);
     return fill == nullptr || ledger_.now() < fill->reservation.clock_origin + 4 * kOpeningTime;
   });
 }
@@ -104,13 +128,14 @@ WindowPolicy::Deficit WindowPolicy::KeepCopies(const CohortDemand& demand) {
   const CopyTarget& target = demand.target;
   const uint64_t version = target.title->title->version();
   const CacheIndex& cache = streams_.cache();
-  Deficit deficit{.copy_count = kMinCopyCount, .egress_rate = ComputeEgressRate(demand)};
+  Deficit deficit{.copy_count = demand.min_copy_count, .egress_rate = ComputeEgressRate(demand)};
   for (const NodeIndex relay : cache.ListRelaysWithCopy(version, *target.region, target.cohort)) {
     const CachedCopy& copy = *cache.FindCopy(version, relay, target.cohort);
     if (!ledger_.topology().IsUp(relay) || !copy.FindFill(target.ListRenditions().back())) continue;
     deficit.relay = relay;
     if (deficit.copy_count-- > 0 || deficit.egress_rate > Rate()) fills_.KeepCopy(copy, target);
-    deficit.egress_rate -= GetTopRate(*target.title) * copy.reader_count + FindUsableEgress(relay);
+    deficit.egress_rate -= target.GetViewerRate() * copy.rendition_reader_counts[target.rendition] +
+                           FindUsableEgress(relay);
   }
   return deficit;
 }
@@ -119,7 +144,8 @@ std::vector<WindowPolicy::Candidate> WindowPolicy::ListCandidates(const CohortDe
                                                                   const Deficit& deficit) {
   const CopyTarget& target = demand.target;
   const CacheIndex& cache = streams_.cache();
-  const Bytes copy_size = fills_.GetCopySize(target);
+  const Rate eventual_rate = target.GetViewerRate().ScaleBy(demand.eventual_count);
+  const Rate later_rate = eventual_rate - target.GetViewerRate() * demand.viewer_count;
   std::vector<Candidate> candidates;
   for (const NodeIndex relay : target.region->relays) {
     const CachedCopy* copy = cache.FindCopy(target.title->title->version(), relay, target.cohort);
@@ -127,14 +153,14 @@ std::vector<WindowPolicy::Candidate> WindowPolicy::ListCandidates(const CohortDe
         (copy != nullptr && copy->FindFill(target.ListRenditions().back()) != nullptr)) {
       continue;
     }
-    const Bytes started_size = copy != nullptr ? copy->SumSizes() : 0_B;
     const Bytes cache_size = GetCacheSize(ledger_, relay);
-    const Bytes free_size = cache_size - cache.GetCachedSize(relay) + started_size - copy_size;
+    const Bytes free_size = fills_.ComputeFreeSize(target, relay);
     if (free_size < 0_B) continue;
     const Rate usable_rate = FindUsableEgress(relay);
-    const Rate carried_rate = deficit.copy_count > 0
-                                  ? ComputeEgressRate(demand) / kMinCopyCount
-                                  : std::min(deficit.egress_rate, usable_rate * 2);
+    const Rate carried_rate =
+        deficit.copy_count > 0
+            ? std::max(ComputeEgressRate(demand), eventual_rate) / demand.min_copy_count
+            : std::min(std::max(deficit.egress_rate, later_rate), usable_rate * 2);
     if (free_size < cache_size / kCacheSlotCount &&
         carried_rate < Rate(ledger_.GetLimit({relay})).ScaleBy(kMinLastSlotEgressFraction)) {
       continue;
@@ -142,11 +168,12 @@ std::vector<WindowPolicy::Candidate> WindowPolicy::ListCandidates(const CohortDe
     // The top rendition can join a seek copy later only if its relay has a slot for it.
     const int free_slot_count =
         target.is_lowest_only ? kCacheSlotCount - cache.CountCopies(relay) : 0;
-    candidates.push_back({started_size > 0_B, free_slot_count, usable_rate, relay});
+    candidates.push_back(
+        {copy != nullptr && !copy->fills.empty(), free_slot_count, usable_rate, relay});
   }
   std::ranges::sort(candidates, std::greater());
   // The second copy is the first one's backup, so it belongs in another failure domain.
-  if (deficit.copy_count > 0 && !candidates.empty()) {
+  if (deficit.copy_count > 0 && demand.min_copy_count > 1 && !candidates.empty()) {
     const auto second = candidates.begin() + (deficit.relay ? 0 : 1);
     const NodeIndex first_relay = deficit.relay.value_or(candidates.front().relay);
     const auto other = std::find_if(second, candidates.end(), [&](const Candidate& candidate) {
@@ -160,7 +187,7 @@ std::vector<WindowPolicy::Candidate> WindowPolicy::ListCandidates(const CohortDe
 bool WindowPolicy::SupplyCohort(const CohortDemand& demand) {
   const CopyTarget& target = demand.target;
   // A further copy must be able to carry as many viewers as each of the first two.
-  const Rate min_rate = GetTopRate(*target.title) * AudienceIndex::kMinViewerCount / kMinCopyCount;
+  const Rate min_rate = target.GetViewerRate() * AudienceIndex::kMinViewerCount / kMinCopyCount;
   Deficit deficit = KeepCopies(demand);
   if (deficit.copy_count <= 0 && deficit.egress_rate < min_rate) return true;
   const std::vector<Candidate> candidates = ListCandidates(demand, deficit);
@@ -195,16 +222,14 @@ bool WindowPolicy::SupplyCohort(const CohortDemand& demand) {
 }
 
 Bytes WindowPolicy::SupplySeekCopies(std::span<const CohortDemand> demands, Bytes max_size) {
-  std::vector<const CohortDemand*> sorted;
-  for (const CohortDemand& demand : demands) {
-    if (demand.needs_seek_copies) sorted.push_back(&demand);
-  }
+  std::vector<const CohortDemand*> sorted = ListDistinctCohorts(demands);
+  std::erase_if(sorted, std::not_fn(&CohortDemand::needs_seek_copies));
   std::ranges::stable_sort(sorted, std::greater(), &CohortDemand::audience_count);
   Bytes size;
   for (const CohortDemand* demand : sorted) {
-    CohortDemand seeks{demand->target};
+    CohortDemand seeks{.target = demand->target, .min_copy_count = demand->min_copy_count};
     seeks.target.is_lowest_only = true;
-    const Bytes copy_size = fills_.GetCopySize(seeks.target) * kMinCopyCount;
+    const Bytes copy_size = fills_.GetCopySize(seeks.target) * seeks.min_copy_count;
     if (size + copy_size > max_size) break;
     size += copy_size;
     if (AreOriginsAwaited(*seeks.target.title)) {
@@ -217,8 +242,24 @@ Bytes WindowPolicy::SupplySeekCopies(std::span<const CohortDemand> demands, Byte
 }
 
 double WindowPolicy::ComputeValue(const CohortDemand& demand) {
-  return demand.GetRankedCount() * static_cast<double>(GetTopRate(*demand.target.title).count()) /
+  return demand.GetRankedCount() * static_cast<double>(demand.target.GetViewerRate().count()) /
          static_cast<double>(fills_.GetCopySize(demand.target).count());
+}
+
+void WindowPolicy::ChooseCopyCounts(std::span<CohortDemand> demands, Bytes max_size) {
+  Bytes size;
+  for (const CohortDemand& demand : demands) {
+    if (demand.GetRankedCount() < AudienceIndex::kMinViewerCount) continue;
+    size += fills_.GetCopySize(demand.target) * kMinCopyCount;
+  }
+  if (size <= max_size) return;
+  for (CohortDemand& demand : demands) {
+    if (!demand.target.cohort.is_whole() && !demand.is_burst &&
+        demand.target.GetViewerRate().ScaleBy(demand.GetRankedCount()) <=
+            fills_.SumOriginLimits(demand.target).ScaleBy(kMaxUncachedBackupFraction)) {
+      demand.min_copy_count = 1;
+    }
+  }
 }
 
 void WindowPolicy::SupplyRegion(std::vector<CohortDemand>& demands) {
@@ -227,6 +268,8 @@ void WindowPolicy::SupplyRegion(std::vector<CohortDemand>& demands) {
   for (const NodeIndex relay : region.relays) {
     if (ledger_.topology().IsUp(relay)) cache_size += GetCacheSize(ledger_, relay);
   }
+  const Bytes max_size = cache_size.ScaleBy(kRankedCacheFraction);
+  ChooseCopyCounts(demands, max_size);
   Bytes size = SupplySeekCopies(demands, cache_size.ScaleBy(kMaxSeekCopyFraction));
 
   std::vector<std::pair<double, const CohortDemand*>> ranking;
@@ -235,17 +278,15 @@ void WindowPolicy::SupplyRegion(std::vector<CohortDemand>& demands) {
     ranking.emplace_back(-ComputeValue(demand), &demand);
   }
   std::ranges::sort(ranking);
-  // Further copies have the last slots.
-  const Bytes max_size =
-      cache_size.ScaleBy(kRankedSlotFraction * (kCacheSlotCount - 1) / kCacheSlotCount);
   const CohortDemand* first_unsupplied = nullptr;
   for (const CohortDemand* demand : std::views::values(ranking)) {
     if (size >= max_size) break;
     CopyTarget lowest = demand->target;
     lowest.is_lowest_only = true;
-    size += (fills_.GetCopySize(demand->target) -
-             (demand->needs_seek_copies ? fills_.GetCopySize(lowest) : 0_B)) *
-            kMinCopyCount;
+    size +=
+        (fills_.GetCopySize(demand->target) -
+         (demand->needs_seek_copies ? fills_.GetCopySize(lowest) : 0_B)) *
+        std::max<int64_t>(demand->min_copy_count, CountCopies(streams_.cache(), demand->target));
     if (!IsWorthCopy(*demand, ledger_.now())) continue;
     // The space that becomes free is for the first cohort that lacks it.
     if (first_unsupplied != nullptr ||
@@ -273,7 +314,7 @@ void WindowPolicy::DisplaceCopy(const CohortDemand& demand, std::span<const Coho
     const Cohort cohort = fill.reservation.cohort;
     for (const NodeIndex relay : cache.ListRelaysWithCopy(fill.title_version(), region, cohort)) {
       const CachedCopy* copy = cache.FindCopy(fill.title_version(), relay, cohort);
-      if (copy->FindFill(0) != nullptr) copies.push_back(copy);
+      if (copy->FindFill(fill.reservation.rendition()) != nullptr) copies.push_back(copy);
     }
     return copies;
   };
@@ -281,11 +322,18 @@ void WindowPolicy::DisplaceCopy(const CohortDemand& demand, std::span<const Coho
   // Each viewer is a user of two copies, as `demand` would have.
   double min_value = ComputeValue(demand) / kMinDisplacementGain;
   for (const PlannedStream* fill : cache.ListFills()) {
-    if (fill->region != &region || fill->reservation.rendition() != 0) continue;
-    if (fill->is_displaced) return;
+    if (fill->region != &region) continue;
     const CachedCopy& copy = cache.GetCopy(*fill);
-    const double value = static_cast<double>(GetTopRate(*fill->title).count() * copy.user_count) /
-                         static_cast<double>(copy.SumSizes().count());
+    // A copy whose users await a better rendition than it has is kept for seeks.
+    if (fill != copy.FindBestFill() ||
+        (fill->reservation.rendition() + 1 == fill->ladder.size() && fill->ladder.size() > 1 &&
+         copy.rendition_reader_counts.back() == 0)) {
+      continue;
+    }
+    if (fill->is_displaced) return;
+    const double value = ComputeValue(
+        {.target = {fill->title, &region, fill->reservation.cohort, fill->reservation.rendition()},
+         .viewer_count = copy.user_count});
     const bool is_new = ledger_.now() < fill->reservation.clock_origin + kMinCopyAge;
     if (value >= min_value || is_new || fills_.IsPinned(fill->title_version()) ||
         (fill->title_version() == demand.target.title->title->version() &&
@@ -301,7 +349,7 @@ void WindowPolicy::DisplaceCopy(const CohortDemand& demand, std::span<const Coho
   if (copies.size() > kMinCopyCount) copies = {&cache.GetCopy(*victim)};
   const NodeList origins = ledger_.topology().FindOrigins(*victim->title);
   Rate rate;
-  for (const CachedCopy* copy : copies) rate += GetTopRate(*victim->title) * copy->reader_count;
+  for (const CachedCopy* copy : copies) rate += victim->GetMeanRate() * copy->reader_count;
   rate = rate / std::max<size_t>(origins.size(), 1);
   const auto has_room = [&](NodeIndex origin) {
     return ledger_.GetResource({origin}).FindHeadroom() >=
@@ -325,8 +373,8 @@ void WindowPolicy::ReserveSeekRate(std::span<const CohortDemand> demands) {
   };
   std::map<uint64_t, Coverage> titles;
   const CacheIndex& cache = streams_.cache();
-  for (const CohortDemand& demand : demands) {
-    const CopyTarget& target = demand.target;
+  for (const CohortDemand* demand : ListDistinctCohorts(demands)) {
+    const CopyTarget& target = demand->target;
     const uint64_t version = target.title->title->version();
     if (target.cohort.is_whole() || !cache.HasCopies(version)) continue;
     Coverage& coverage = titles[version];
@@ -338,7 +386,7 @@ void WindowPolicy::ReserveSeekRate(std::span<const CohortDemand> demands) {
       const PlannedStream* fill = copy.FindFill(target.title->title->rendition_count() - 1);
       if (fill != nullptr && ledger_.now() >= ComputeSteadyTime(*fill)) ++steady_count;
     }
-    if (steady_count >= kMinCopyCount) coverage.duration += target.cohort.span;
+    if (steady_count >= demand->min_copy_count) coverage.duration += target.cohort.span;
   }
   for (const auto& [title, reader_count, duration] : std::views::values(titles)) {
     const double uncovered_fraction = 1 - ToSeconds(duration) / ToSeconds(title->title->duration());
@@ -352,7 +400,8 @@ void WindowPolicy::ReserveSeekRate(std::span<const CohortDemand> demands) {
 
 void WindowPolicy::ReserveCaches(const Region& region, bool has_demand) {
   for (const NodeIndex relay : region.relays) {
-    const Bytes free_size = GetCacheSize(ledger_, relay) - streams_.cache().GetCachedSize(relay);
+    const Bytes free_size =
+        GetCacheSize(ledger_, relay) - streams_.cache().ComputeCachedSize(relay);
     ledger_.GetResource({relay, ResourceKind::kBuffer}).budget.cache_reserve =
         has_demand ? ledger_.scale().ConvertLoad(std::max(free_size, 0_B).count()) : 0;
   }
@@ -363,10 +412,9 @@ void WindowPolicy::ClaimCatchUpRates(std::span<const PlannedStream* const> slow_
   for (const PlannedStream* window : slow_windows) {
     if (!keys.emplace(window->title_version(), window->region->index).second) continue;
     const CopyTarget target{window->title, window->region};
-    // A protected stream is a user of two copies.
-    const int64_t viewer_count = streams_.cache().CountUsers(window->title_version()) / 2;
+    const int64_t viewer_count = streams_.cache().CountReaders(window->title_version());
     if (GetTopRate(*target.title) * viewer_count < fills_.SumOriginLimits(target)) continue;
-    const Rate rate = window->reservation.relay_buffer_size / kWindowCatchUpTime;
+    const Rate rate = window->reservation.GetBufferSize(ledger_.now()) / kWindowCatchUpTime;
     if (fills_.AwaitViewerLinks(target, {{window->reservation.path.origin}}, rate)) {
       full_origins_.insert(window->reservation.path.origin);
     }

@@ -43,7 +43,9 @@ class WindowPolicy {
   void SupplyBurst(AudienceIndex::Key key);
   // Gives a region's cache to the cohorts that save the most origin rate for each byte.
   void SupplyRegion(std::vector<CohortDemand>& demands);
-  // Gives the lowest rendition of every position two windows, in the order of the audiences.
+  // If two copies of every cohort exceed `max_size`, gives small cohorts uncached backups instead.
+  void ChooseCopyCounts(std::span<CohortDemand> demands, Bytes max_size);
+  // Gives the lowest rendition of every position its windows, in the order of the audiences.
   // Returns the size of the demands' copies.
   Bytes SupplySeekCopies(std::span<const CohortDemand> demands, Bytes max_size);
   // Keeps the copies that the demand needs from eviction, and returns what they lack.

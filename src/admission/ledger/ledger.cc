@@ -165,13 +165,15 @@ ClaimList Ledger::ListClaims(const Reservation& reservation) {
     claims.push_back({&GetResource({*backup_relay, ResourceKind::kBuffer}), relay_key,
                       kBackupBuffer, PathPart::kBackupRelay});
   }
-  if (!reservation.uses_origin()) return claims;
+  if (!reservation.needs_origin()) return claims;
   for (LedgerResource* link : backup_relay ? ListFetchLinks(origin, *backup_relay) : LinkList()) {
-    const LoadKind load = link->CarriesFetch(origin, relay) ? kRefetch : kBackupSend;
+    const LoadKind load =
+        reservation.uses_origin() && link->CarriesFetch(origin, relay) ? kRefetch : kBackupSend;
     claims.push_back(link->id.node == backup_relay
                          ? Claim{link, relay_key, relay_load, PathPart::kBackupRelay}
                          : Claim{link, relay_key, load, PathPart::kOrigin});
   }
+  if (!reservation.uses_origin()) return claims;
   for (LedgerResource* link : backup_origin ? ListFetchLinks(*backup_origin, relay) : LinkList()) {
     if (link->CarriesFetch(origin, relay)) continue;
     claims.push_back({link, GetFailureKey(origin), kBackupFetch, PathPart::kBackupOrigin});
@@ -212,6 +214,10 @@ void Ledger::AddClaims(const ClaimList& claims, const PlannedStream& stream, con
     }
     if (stream.reservation.is_cache_fill()) {
       claim.resource->cache_fill_count += sign;
+      if (claim.load == LoadKind::kFetch) {
+        budget.catch_up_load +=
+            sign * scale_.ConvertCapacity(stream.GetCatchUpRate(stream.reservation).count());
+      }
     } else if (!stream.reservation.is_protected()) {
       claim.resource->unprotected_count += sign;
     }

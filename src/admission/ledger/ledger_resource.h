@@ -64,7 +64,8 @@ struct ResourceBudget {
   // The sums of PlannedStream::GetUnreservedFloor, of all streams and of the paused ones.
   LoadUnits unreserved_floor = 0;
   LoadUnits unreserved_paused_floor = 0;
-  BurstBacklog burst_backlog;  // As of the last burst.
+  LoadUnits catch_up_load = 0;  // The sum of PlannedStream::GetCatchUpRate.
+  BurstBacklog burst_backlog;   // As of the last burst.
 
   LedgerTime closed_until{};  // No earlier than any of closure_end_times.
   // The arrival of the oldest request that is queued for this link. Later ones must wait.
@@ -141,8 +142,9 @@ class LedgerResource {
     }
     const LoadUnits floor_excess = std::max(
         budget.unreserved_floor, bounds_.peak_floor_excess + budget.unreserved_paused_floor);
-    return {bounds_.floor + floor_excess + queued_peak_, bounds_.peak_load + queued_peak_,
-            bounds_.peak_demand + queued_peak_, bounds_.imminent_demand + queued_peak_};
+    return {bounds_.floor + floor_excess - budget.catch_up_load + queued_peak_,
+            bounds_.peak_load + queued_peak_, bounds_.peak_demand + queued_peak_,
+            bounds_.imminent_demand + queued_peak_};
   }
 
   // Above this demand the resource is nearly full, and decisions need its exact load.

@@ -117,6 +117,23 @@ void ComputeBackupLoad(const SlotLoad& send, LoadUnits preceding_peak, BlockLoad
   }
 }
 
+// Only the buffer of a window varies. Its floor is its final size.
+void RasterizeBuffer(const Reservation& reservation, LoadScale scale, LedgerTime now,
+                     SlotLoad& load) {
+  static_assert(kWindowSizeInterval == kBlockDuration);
+  const LedgerTime final_time = reservation.GetFinalBufferTime();
+  load.peaks.floor = scale.ConvertLoad(reservation.GetBufferSize(final_time).count());
+  load.peaks.excess.clear();
+  load.excess.clear();
+  if (!reservation.window_size_fractions) return;
+  for (LedgerTime time = now - now % kBlockDuration; time < final_time; time += kBlockDuration) {
+    const LoadUnits size = scale.ConvertLoad(reservation.GetReservedBufferSize(time).count());
+    load.peaks.excess.push_back(std::max(size - load.floor(), 0));
+    load.excess.insert(load.excess.end(), kSlotsPerBlock, load.peaks.excess.back());
+  }
+  load.ClearPastSlots(now);
+}
+
 }  // namespace
 
 void StreamLoad::ComputeSend(const Reservation& reservation, LoadScale scale, LedgerTime now) {
@@ -141,7 +158,7 @@ void StreamLoad::ComputeFetch(const Reservation& reservation, LoadScale scale, L
   if (reservation.fetch) refetch.excess = backup_send.excess;
   SubtractBlockMinima(fetch.excess, refetch.excess);
   fetch.ClearPastSlots(now);
-  buffer.peaks.floor = scale.ConvertLoad(reservation.relay_buffer_size.count());
+  RasterizeBuffer(reservation, scale, now, buffer);
   backup_buffer.floor = scale.ConvertLoad(reservation.backup_buffer_size.count());
 }
 
@@ -154,7 +171,7 @@ void StreamLoad::ComputePrimary(LoadKind kind, const Reservation& reservation, L
     RasterizeHop(reservation, reservation.fetch, reservation.fetch_floor, scale, now, fetch);
     fetch.ClearPastSlots(now);
   } else {
-    buffer.peaks.floor = scale.ConvertLoad(reservation.relay_buffer_size.count());
+    RasterizeBuffer(reservation, scale, now, buffer);
   }
 }
 
@@ -163,7 +180,8 @@ bool HaveSameLoad(const Reservation& left, const Reservation& right) {
     return std::tie(reservation.clock_origin, reservation.policy, reservation.send_floor,
                     reservation.fetch_floor, reservation.varying_floor.fraction,
                     reservation.varying_floor.max_rate, reservation.relay_buffer_size,
-                    reservation.backup_buffer_size, reservation.send, reservation.fetch);
+                    reservation.window_size_fractions, reservation.backup_buffer_size,
+                    reservation.send, reservation.fetch);
   };
   return list_fields(left) == list_fields(right);
 }

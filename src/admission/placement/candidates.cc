@@ -22,6 +22,10 @@ constexpr size_t kMaxBackupPartnerCount = 64;
 // region become full together. A fetch that a copy would save needs as much of each link free.
 constexpr double kMinPreferredFreeFraction = 0.5;
 
+// Up to this fraction of a relay's egress, the spare for any one other relay's readers of a window
+// displaces no viewer.
+constexpr double kMinBusyBackupFraction = 0.75;
+
 constexpr std::array kRelayResourceKinds{ResourceKind::kEgress, ResourceKind::kIngress,
                                          ResourceKind::kBuffer};
 
@@ -55,9 +59,13 @@ class TopNodes {
   std::vector<std::pair<double, NodeIndex>> nodes_;
 };
 
+bool HasCachedBackup(const Reservation& draft) {
+  return draft.is_cached() && !draft.has_uncached_backup;
+}
+
 bool CanSupplyBackup(const CacheIndex& cache, const PlannedStream& stream, const Reservation& draft,
                      NodeIndex relay) {
-  return !draft.is_cached() || cache.FindCohortFill(stream, draft, relay) != nullptr;
+  return !HasCachedBackup(draft) || cache.FindCohortFill(stream, draft, relay) != nullptr;
 }
 
 }  // namespace
@@ -302,7 +310,7 @@ NodeList NodeRanker::RankOrigins() {
   NodeList ranked;
   // Otherwise each attempt to protect a cached stream would log a change of its unused origins.
   const bool keeps_source = former.has_path() && rules_.fetch_choice == FetchChoice::kUnchanged;
-  if (former.uses_origin() || keeps_source) {
+  if (former.needs_origin() || keeps_source) {
     const StreamPath& path = former.path;
     for (const auto origin : {std::optional(path.origin), path.backup_origin}) {
       if (origin && !is_avoided(*origin) && topology_.KeepsStreams(*origin) &&
@@ -368,10 +376,10 @@ NodeList NodeRanker::RankBackupRelays(const Reservation& draft, bool lists_all) 
   const NodeIndex primary = draft.path.relay;
   const Region& region = topology_.GetServingRegion(*stream_.region, primary);
   NodeList caching_relays;
-  if (draft.is_cached()) {
+  if (HasCachedBackup(draft)) {
     caching_relays = cache_.ListRelaysWithCopy(stream_.title_version(), region, draft.cohort);
   }
-  const NodeList& relays = draft.is_cached() ? caching_relays : region.relays;
+  const NodeList& relays = HasCachedBackup(draft) ? caching_relays : region.relays;
   const size_t max_count = lists_all ? kMaxBackupPartnerCount : kMaxRankedRelayCount;
   const auto shares_domain = [&](NodeIndex relay) {
     return topology_.ShareFailureDomain(primary, relay);
@@ -391,6 +399,16 @@ NodeList NodeRanker::RankBackupRelays(const Reservation& draft, bool lists_all) 
     ranked.insert(ranked.begin() + (shares_domain(*backup) ? other_domain_count : 0), *backup);
   }
   return ranked;
+}
+
+bool NodeRanker::PrefersUncachedBackup(const Reservation& draft) {
+  const NodeList relays = RankBackupRelays(draft);
+  if (relays.empty()) return true;
+  LedgerResource& egress = ledger_.GetResource({relays.front(), ResourceKind::kEgress});
+  const double even_share = 1.0 / static_cast<double>(region_.relays.size());
+  return draft.has_floor_backup &&
+         ledger_.GetBackupShares(draft.path.relay)[relays.front()] > even_share &&
+         egress.GetBounds().imminent_demand > egress.budget.limit * kMinBusyBackupFraction;
 }
 
 NodeList NodeRanker::RankBackupOrigins(NodeIndex primary, NodeList origins) {

@@ -32,10 +32,13 @@ class NodeRanker {
   NodeList ListOtherRelays(const NodeList& tried_relays);
   NodeList RankOrigins();
   // Relays other than draft.path.relay, by how little of its load they back up already. For a
-  // cached draft, only those that cache it too. Closed relays come last. Unless `lists_all` is set,
-  // the result has only the first few. If one is in another failure domain than draft.path.relay,
-  // those of the same domain come last, and only if the alternative is no backup.
+  // draft with a cached backup, only those that cache it too. Closed relays come last. Unless
+  // `lists_all` is set, the result has only the first few. If one is in another failure domain than
+  // draft.path.relay, those of the same domain come last, and only if the alternative is no backup.
   NodeList RankBackupRelays(const Reservation& draft, bool lists_all = false);
+  // Whether a backup that fetches from an origin is better for `draft`, which reads a window: no
+  // other relay has that window, or the backups on those that do already raise a full link's spare.
+  bool PrefersUncachedBackup(const Reservation& draft);
   // `origins` without `primary`, by how little of its load they back up already. If one is in
   // another site or failure domain than `primary`, those that share more with it come last, and
   // only if the alternative is no backup.

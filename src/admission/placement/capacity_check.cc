@@ -136,7 +136,8 @@ LoadUnits CapacityCheck::ComputeAddedFloor(const LedgerResource& resource, const
                                            const SlotLoad& former) const {
   const auto compute_mean = [&](const SlotLoad& claimed, const Reservation& reservation) {
     if (claimed.floor() == 0 || !resource.is_link()) return claimed.floor();
-    return claimed.floor() +
+    return claimed.floor() -
+           ledger_.scale().ConvertCapacity(stream_.GetCatchUpRate(reservation).count()) +
            ledger_.scale().ConvertLoad(stream_.GetUnreservedFloor(reservation).count());
   };
   return compute_mean(load, draft_) - compute_mean(former, stream_.reservation);
@@ -149,8 +150,11 @@ bool CapacityCheck::FitsFloorLimit(LedgerResource& resource, const SlotLoad& loa
   // A change that only moves a floor in time may use the limit's margin; see FitsFloorAfterDrop.
   if (added_floor <= 0) return true;
   const ResourceLedger& sum = resource.GetLoad();
+  reserve -= budget.catch_up_load;
   const int64_t mean_sum = sum.reserved().floor() + budget.unreserved_floor + added_floor;
   if (ExceedsFloorLimit(resource, mean_sum + reserve)) return false;
+  // The sum of the floors includes the load with which a window catches up.
+  if (stream_.GetCatchUpRate(draft_) > Rate()) return true;
   const int64_t capacity = budget.floor_limit - ComputeSeekHeadroom(resource, rules_) / 2 -
                            budget.unreserved_paused_floor - reserve;
   return sum.FitsFloor(load, former, static_cast<LoadUnits>(capacity));
@@ -161,9 +165,11 @@ bool CapacityCheck::FitsFloorAfterDrop(LedgerResource& link, const SlotLoad& loa
   const ResourceBudget& budget = link.budget;
   const ResourceLedger& sum = link.GetLoad();
   const auto capacity =
-      static_cast<LoadUnits>((1 - ledger_.config().max_capacity_drop) * budget.limit);
+      static_cast<LoadUnits>((1 - ledger_.config().max_capacity_drop) * budget.limit) +
+      budget.catch_up_load;
   // No wait restores the margin that a drop or a failure has taken, or that this floor exceeds.
-  return sum.reserved().floor() + budget.unreserved_floor > budget.floor_limit ||
+  return sum.reserved().floor() + budget.unreserved_floor - budget.catch_up_load >
+             budget.floor_limit ||
          load.floor() + load.max_floor_excess > budget.floor_limit ||
          sum.FitsFloor(load, former, capacity);
 }
@@ -276,12 +282,13 @@ PlacementFailure CapacityCheck::CheckPrimary(const Claim& claim) {
 
 PlacementFailure CapacityCheck::CheckBackup(const Claim& claim) {
   LedgerResource& resource = *claim.resource;
-  if (&resource == rules_.avoided_backup_link && claim.part != PathPart::kOrigin) {
+  if (&resource == rules_.avoided_backup_link &&
+      (claim.part != PathPart::kOrigin || draft_.has_uncached_backup)) {
     return Shortage{RefusalReason::kNoBackup, resource.id};
   }
   // No other choice of a backup avoids this claim, and backups are optional for an urgent change.
   // An overcommitted link has no spare, with or without the change.
-  if (claim.part == PathPart::kOrigin &&
+  if (claim.part == PathPart::kOrigin && !draft_.has_uncached_backup &&
       (rules_.priority >= Priority::kUrgent ||
        (rules_.relieved_link && &resource == &rules_.relieved_link->link()))) {
     return std::nullopt;

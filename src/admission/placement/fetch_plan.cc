@@ -36,8 +36,13 @@ double FindFreeRate(LedgerResource& link, LoadScale scale) {
 // The bytes of the relay's buffer that are free or that `former` has; at least 1.
 double FindAvailableBuffer(Ledger& ledger, NodeIndex relay, const Reservation& former) {
   LedgerResource& buffer = ledger.GetResource({relay, ResourceKind::kBuffer});
-  Bytes size(ledger.scale().ConvertToAmount(
-      std::max(buffer.FindHeadroom() - buffer.budget.cache_reserve, 0)));
+  LoadUnits free_size = buffer.FindHeadroom() - buffer.budget.cache_reserve;
+  if (buffer.cache_fill_count > 0) {
+    // Its windows may grow.
+    const LoadBounds bounds = buffer.GetBounds();
+    free_size -= bounds.peak_demand - bounds.imminent_demand;
+  }
+  Bytes size(ledger.scale().ConvertToAmount(std::max(free_size, 0)));
   if (former.has_path() && former.path.relay == relay) size += former.relay_buffer_size;
   if (former.has_path() && former.path.backup_relay == relay) size += former.backup_buffer_size;
   return static_cast<double>(std::max(size, 1_B).count());
@@ -67,16 +72,23 @@ const StoredSchedule& ChooseCurvePoint(const PlannedStream& stream, const Reserv
   return *best;
 }
 
-// Sets the fetch floor, and the buffer sizes of a relay that fetches nothing ahead.
+// The buffer of a relay that fetches nothing ahead.
+Bytes ComputeUnbufferedSize(const Reservation& draft) {
+  const Bytes size = ComputeFloorBufferSize(draft);
+  const auto& send = draft.send;
+  return send ? std::max(size, ComputeRelayBufferSize(*send, *send->stored, 0_B, 0s, kRetention))
+              : size;
+}
+
+// Sets the fetch floor and the least buffer sizes. A cached stream has no bytes of its own, and a
+// full relay would need gigabytes for them.
 void SetSource(Reservation& draft, StreamId cache_fill_id) {
   draft.cache_fill_id = cache_fill_id;
+  draft.has_uncached_backup = false;
   draft.cohort = {};
   draft.fetch_floor = draft.is_cached() ? Rate() : draft.send_floor;
-  Bytes size = ComputeFloorBufferSize(draft);
-  if (const auto& send = draft.send) {
-    size = std::max(size, ComputeRelayBufferSize(*send, *send->stored, 0_B, 0s, kRetention));
-  }
-  draft.relay_buffer_size = draft.backup_buffer_size = size;
+  draft.relay_buffer_size = draft.backup_buffer_size =
+      draft.is_cached() ? 0_B : ComputeUnbufferedSize(draft);
 }
 
 }  // namespace
@@ -181,6 +193,11 @@ void PlanCachedFetch(Reservation& draft, const PlannedStream& fill) {
   SetSource(draft, fill.id);
   draft.cohort = fill.reservation.cohort;
   draft.fetch.reset();
+}
+
+void PlanBackupSource(Reservation& draft, bool is_uncached) {
+  draft.has_uncached_backup = is_uncached;
+  draft.backup_buffer_size = is_uncached ? ComputeUnbufferedSize(draft) : 0_B;
 }
 
 }  // namespace wavelength

@@ -28,5 +28,7 @@ void PlanSmoothedFetch(Reservation& draft, const StoredSchedule& curve_point, By
                        Duration lead = kDefaultOriginLead);
 void PlanUnbufferedFetch(Reservation& draft);
 void PlanCachedFetch(Reservation& draft, const PlannedStream& fill);
+// Sets whether the backup relay of the cached `draft` would fetch from the origin, and its buffer.
+void PlanBackupSource(Reservation& draft, bool is_uncached);
 
 }  // namespace wavelength

@@ -86,16 +86,16 @@ class PathSearch {
     const FitResult fit{check_.CheckPart(PathPart::kLastHop)};
     if (!fit.fits_limit()) return AcceptFit(fit);
     if (rules_.fetch_choice == FetchChoice::kUnchanged) {
-      return TryFetchPlan(fit) && (!former_.has_path() || draft_.path != former_.path ||
-                                   draft_.fill_rate != former_.fill_rate);
+      return (ReadsWindow(draft_) ? TryBackupSources(fit) : TryFetchPlan(fit)) &&
+             (!former_.has_path() || draft_.path != former_.path ||
+              draft_.fill_rate != former_.fill_rate ||
+              draft_.has_uncached_backup != former_.has_uncached_backup);
     }
 
     if (const PlannedStream* fill = streams_.cache().FindUsableFill(stream_, draft_, relay);
         fill != nullptr && rules_.fetch_choice != FetchChoice::kOriginOnly) {
       PlanCachedFetch(draft_, *fill);
-      // Such a stream has no bytes of its own, and a full relay would need gigabytes for them.
-      draft_.relay_buffer_size = draft_.backup_buffer_size = 0_B;
-      if (TryFetchPlan(fit)) return true;
+      if (ReadsWindow(draft_) ? TryBackupSources(fit) : TryFetchPlan(fit)) return true;
     }
     return !are_origins_full_ && !lacks_origin_ && PlanOriginFetch() && TryFetchPlan(fit);
   }
@@ -144,11 +144,34 @@ class PathSearch {
     return true;
   }
 
+  // The backup relay of a window's reader has the same window, or would fetch from an origin.
+  bool TryBackupSources(const FitResult& fit) {
+    const auto try_source = [&](bool is_uncached, bool is_required) {
+      PlanBackupSource(draft_, is_uncached);
+      draft_.path = {.relay = draft_.path.relay, .origin = origins_.front()};
+      requires_backup_relay_ = is_required;
+      const bool is_placed = TryFetchPlan(fit);
+      requires_backup_relay_ = rules_.requires_backup_relay;
+      return is_placed;
+    };
+    if (lacks_origin_) return try_source(/*is_uncached=*/false, rules_.requires_backup_relay);
+    PlanBackupSource(draft_, /*is_uncached=*/false);
+    const bool prefers_origin = ranker_.PrefersUncachedBackup(draft_);
+    // Without an origin, the stream may go on with no backup, as far as the rules permit.
+    if (prefers_origin) {
+      return try_source(/*is_uncached=*/true, /*is_required=*/true) ||
+             try_source(/*is_uncached=*/false, rules_.requires_backup_relay);
+    }
+    return try_source(/*is_uncached=*/false, rules_.requires_backup_relay) ||
+           try_source(/*is_uncached=*/true, /*is_required=*/true);
+  }
+
   bool TryFetchPlan(FitResult fit) {
     check_.UpdateFetch();
     if (fit.MergeFailure(check_.CheckPart(PathPart::kRelay)) &&
         fit.MergeFailure(ChooseBackupRelay())) {
-      are_origins_full_ |= !fit.MergeFailure(ChooseOrigin()) && !DependsOnRelay(*fit.failure);
+      are_origins_full_ |= !fit.MergeFailure(ChooseOrigin()) && !DependsOnRelay(*fit.failure) &&
+                           !draft_.has_uncached_backup;
       // A relay has capacity, so the request must not wait in the queue of the whole region.
       if (!fit.fits_limit() && shortage_.reason != RefusalReason::kUnmeasured)
         shortage_ = *fit.failure;
@@ -204,7 +227,7 @@ class PathSearch {
     }
     if (!failure) return std::nullopt;
     draft_.path.backup_relay.reset();
-    if (rules_.requires_backup_relay) return failure;
+    if (requires_backup_relay_) return failure;
     // A stream does not give up its backup for the only fill that has reached its position.
     if (draft_.is_cached() && former_.path.backup_relay &&
         ledger_.topology().IsUp(*former_.path.backup_relay) &&
@@ -222,7 +245,9 @@ class PathSearch {
     return TryNodes(origins_, {}, [&](NodeIndex origin) -> PlacementFailure {
       // An unreachable origin may have failed, so only a forced change moves a stream to it.
       const bool is_current = former_.has_path() && origin == former_.path.origin;
-      if (!is_current && !ledger_.topology().IsUp(origin) && rules_.priority != Priority::kForced) {
+      if (!ledger_.topology().IsUp(origin) &&
+          (draft_.has_uncached_backup ? !is_current || !ledger_.topology().KeepsStreams(origin)
+                                      : !is_current && rules_.priority != Priority::kForced)) {
         return Shortage();
       }
       draft_.path.origin = origin;
@@ -271,6 +296,7 @@ class PathSearch {
   NodeList origins_;
   bool lacks_origin_ = false;      // Then origins_ has only unavailable nodes.
   bool are_origins_full_ = false;  // Then only a relay that caches the title can help.
+  bool requires_backup_relay_ = rules_.requires_backup_relay;
   Shortage shortage_ = kUnavailableNodeShortage;
 };
 

@@ -265,7 +265,9 @@ Reservation DraftStopped(const PlannedStream& stream, pb::StreamState state,
     draft.relay_buffer_size = draft.backup_buffer_size = ComputeFloorBufferSize(former);
     draft.cache_fill_id = former.cache_fill_id;
     draft.cohort = former.cohort;
-    if (former.is_cached()) draft.relay_buffer_size = draft.backup_buffer_size = 0_B;
+    draft.has_uncached_backup = former.has_uncached_backup;
+    if (former.is_cached()) draft.relay_buffer_size = 0_B;
+    if (former.is_cached() && !former.has_uncached_backup) draft.backup_buffer_size = 0_B;
   }
   return draft;
 }

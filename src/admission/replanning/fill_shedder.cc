@@ -48,7 +48,7 @@ Rate SumStoppableFillRate(StreamTable& streams, const LedgerResource& link) {
     const bool is_lowest = plan.rendition() + 1 == fill->ladder.size();
     const Rate kept_rate =
         fill->GetMeanRate().ScaleBy(is_lowest ? kMinFillSpeed : kStoppedFillSpeed);
-    sum += std::max(plan.fetch_floor - kept_rate, Rate());
+    sum += std::max(plan.fetch_floor - fill->GetCatchUpRate(plan) - kept_rate, Rate());
   }
   return sum;
 }

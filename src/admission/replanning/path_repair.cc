@@ -5,6 +5,7 @@
 
 #include "admission/cache/seek_copies.h"
 #include "admission/placement/candidates.h"
+#include "admission/placement/fetch_plan.h"
 #include "admission/placement/region_choice.h"
 
 namespace wavelength {
@@ -121,11 +122,17 @@ bool PathRepair::MayNeedRepair(const StreamTableEntry& entry) const {
     return true;
   }
   for (const LedgerResource* link : links_without_spare_) {
-    if (link->id.node == path.backup_relay || link->id.node == path.backup_origin) return true;
+    if (link->id.node == path.backup_relay || link->id.node == path.backup_origin ||
+        (entry.has_uncached_backup && link->id.node == path.origin))
+      return true;
   }
   if (HasBackupInOwnDomain(topology_, entry) || HasLostBothOrigins(topology_, entry, ledger_.now()))
     return true;
   if (entry.uses_origin && !(IsUsable(path.origin) && IsUsable(path.backup_origin))) return true;
+  if (entry.has_uncached_backup &&
+      (!IsUsable(path.origin) || ledger_.now() >= entry.next_absorption_time)) {
+    return true;
+  }
   return !entry.is_cache_fill &&
          (!IsUsable(path.backup_relay) ||
           (!entry.is_cached && ledger_.now() >= entry.next_absorption_time &&
@@ -177,9 +184,13 @@ PathRepair::Repair PathRepair::RepairPath(StreamTableEntry& entry) {
     return CountAttempt(failure, pb::CAUSE_CACHE_EVICTION);
   }
   entry.fill_shortage_time = LedgerTime::max();
+  const auto has_backup_source = [&] {
+    return entry.has_uncached_backup
+               ? IsUsable(origin) && !stream.title->IsMediaDamagedOn(topology_.GetName(origin))
+               : cache.FindCohortFill(stream, stream.reservation, *backup_relay) != nullptr;
+  };
   const bool lacks_backup_fill =
-      entry.is_cached &&
-      !(IsUsable(backup_relay) && cache.FindCohortFill(stream, stream.reservation, *backup_relay));
+      entry.is_cached && !(IsUsable(backup_relay) && has_backup_source());
   // A paused stream moves through the cohorts, so only a playing one stays supplied.
   if (entry.is_cached && entry.is_playing && !lacks_backup_fill) {
     entry.supplied_change_count = cache.CountFillChanges(entry.path);
@@ -205,6 +216,17 @@ PathRepair::Repair PathRepair::RepairPath(StreamTableEntry& entry) {
       return pb::CAUSE_CACHE_FILL;
     }
     entry.next_absorption_time = ComputeNextAbsorptionTime(cache, entry, ledger_.now());
+  }
+  if (entry.has_uncached_backup && ledger_.now() >= entry.next_absorption_time) {
+    entry.next_absorption_time = ComputeNextAbsorptionTime(cache, entry, ledger_.now());
+    // A second copy that has reached the stream frees the origin's spare.
+    const PlacementRules rules{kChange, FetchChoice::kUnchanged, relay};
+    Reservation draft = stream.reservation;
+    PlanBackupSource(draft, /*is_uncached=*/false);
+    if (!NodeRanker(ledger_, cache, random_, stream, rules).PrefersUncachedBackup(draft) &&
+        place(rules, pb::CAUSE_CACHE_FILL)) {
+      return pb::CAUSE_CACHE_FILL;
+    }
   }
   return ReprotectStream(entry);
 }
@@ -251,7 +273,7 @@ void PathRepair::AwaitBackupRelay(const PlannedStream& stream) {
   for (const NodeIndex relay : ranker.RankBackupRelays(reservation)) {
     if (!CanDeparturesYieldBackup(stream, relay, reservation.path.relay)) continue;
     for (const ResourceKind kind : {ResourceKind::kEgress, ResourceKind::kIngress}) {
-      if (kind == ResourceKind::kIngress && !reservation.uses_origin()) continue;
+      if (kind == ResourceKind::kIngress && !reservation.needs_origin()) continue;
       ledger_.AddWaiter({relay, kind}, stream.id, WaiterKind::kBackup, GetBackupRate(stream),
                         Rate());
     }
@@ -287,7 +309,8 @@ PathRepair::Repair PathRepair::MoveBackupOffDroppedLink(const PlannedStream& str
   if (links_without_spare_.empty()) return std::nullopt;
   for (const Claim& claim : ledger_.ListClaims(stream.reservation)) {
     LedgerResource* link = claim.resource;
-    if (!claim.is_backup() || claim.part == PathPart::kOrigin ||
+    if (!claim.is_backup() ||
+        (claim.part == PathPart::kOrigin && !stream.reservation.has_uncached_backup) ||
         std::ranges::count(links_without_spare_, link) == 0 ||
         link->GetLoad().FitsWithSpare(
             link->budget.limit, {.covers_any_failure = false, .failed_node = claim.failed_node})) {
@@ -306,7 +329,7 @@ bool PathRepair::CanDeparturesYieldBackup(const PlannedStream& stream, NodeIndex
   const Reservation& reservation = stream.reservation;
   return node != primary && topology_.IsUp(node) &&
          Rate(ledger_.GetLimit({node})) >= GetBackupRate(stream) &&
-         (!reservation.is_cached() ||
+         (!reservation.is_cached() || reservation.has_uncached_backup ||
           streams_.cache().FindCohortFill(stream, reservation, node) != nullptr);
 }
 

@@ -97,6 +97,8 @@ std::optional<RelayPlan> RelayPlan::Parse(const pb::StreamPlan& plan, Instant ar
       .is_backup_origin_unreserved = plan.is_backup_origin_unreserved(),
       .is_cache_fill = plan.is_cache_fill(),
       .is_cache_window = plan.is_cache_window(),
+      .window_size_fractions = plan.window_size_fractions(),
+      .cohort_clock_shift = Duration(plan.cohort_clock_shift_us()),
       .cache_fill_id = plan.cache_fill_id(),
       .initial_guard = GetInitialGuard(plan),
       .is_stock_player = plan.is_stock_player(),

@@ -7,6 +7,7 @@
 #include "base/units.h"
 #include "protocol/plan.pb.h"
 #include "protocol/stream_id.h"
+#include "protocol/window_size.h"
 #include "relay/core/splice_map.h"
 #include "relay/core/transfer_schedule.h"
 #include "smoothing/busy_scenes.h"
@@ -19,8 +20,12 @@ struct RelayPlan {
   // Absent if `plan` is malformed.
   static std::optional<RelayPlan> Parse(const pb::StreamPlan& plan, Instant arrival_time);
 
-  // What a cache fill keeps.
+  // The most that a cache fill keeps.
   Bytes GetCacheSize() const { return is_cache_window ? relay_buffer_size : end_offset; }
+  // What it keeps at the stream clock `clock`.
+  Bytes GetCacheSize(Duration clock) const {
+    return GetWindowSize(GetCacheSize(), window_size_fractions, clock + cohort_clock_shift);
+  }
 
   Instant arrival_time{};
   uint64_t generation = 0;
@@ -47,6 +52,8 @@ struct RelayPlan {
   bool is_backup_origin_unreserved = false;
   bool is_cache_fill = false;
   bool is_cache_window = false;
+  std::string window_size_fractions;
+  Duration cohort_clock_shift{};
   StreamId cache_fill_id = 0;
   InitialGuard initial_guard;
   bool is_stock_player = false;

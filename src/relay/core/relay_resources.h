@@ -33,8 +33,9 @@ struct CachedRendition {
 
   const uint64_t title_version;
   const SourcePosition start;  // The source of the buffer's offset 0.
-  // A fill that is longer than this is a window, and discards its oldest bytes.
-  const Bytes max_size;
+  // A fill that is longer than this is a window, and discards its oldest bytes. Only the appending
+  // worker uses it.
+  Bytes max_size;
   StreamBuffer buffer;
   // A reader holds it from its check of discarded_size until it has copied the bytes.
   mutable std::shared_mutex discard_mutex;

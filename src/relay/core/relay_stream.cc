@@ -194,6 +194,7 @@ void RelayStream::AdvanceTargets(Instant now) {
   }
   send_pacer_.AdvanceTarget(clock, elapsed, now);
   if (plan_.is_cache_fill) fill_.UpdateLag(clock);
+  if (plan_.is_cache_window) window_.SetCacheSize(plan_.GetCacheSize(clock));
 
   const TransferSchedule& schedule = plan_.fetch_schedule;
   const Duration fetch_clock = ReadFetchClock(now);

@@ -44,6 +44,21 @@ void StreamWindow::PublishAsCacheFill(const RelayPlan& plan) {
   resources_.PublishCacheFill(id_, published_fill_);
 }
 
+void StreamWindow::SetCacheSize(Bytes size) {
+  if (!published_fill_) return;
+  published_fill_->max_size = size;
+  DiscardCachedBytes(GetRequestedOffset());
+}
+
+void StreamWindow::DiscardCachedBytes(Bytes end_offset) {
+  CachedRendition& fill = *published_fill_;
+  const Bytes size = std::min(end_offset - fill.max_size, fetched_offset_);
+  if (size <= fill.discarded_size.load()) return;
+  const std::lock_guard lock(fill.discard_mutex);
+  fill.discarded_size.store(size);
+  fill.buffer.DiscardBefore(size);
+}
+
 void StreamWindow::ResolveCacheFill(const RelayPlan& plan) {
   cached_splices_.clear();
   if (plan.cache_fill_id == 0 || plan.clock_mode == pb::CLOCK_STOPPED) return;
@@ -122,13 +137,9 @@ Bytes StreamWindow::GetRequestedOffset() const {
 Bytes StreamWindow::BeginRead(ReadId id, Bytes end_offset) {
   const Bytes offset = GetRequestedOffset();
   if (published_fill_) {
-    CachedRendition& fill = *published_fill_;
-    end_offset = std::min(end_offset, fetched_offset_ + fill.max_size);
-    if (const Bytes size = end_offset - fill.max_size; size > fill.discarded_size.load()) {
-      const std::lock_guard lock(fill.discard_mutex);
-      fill.discarded_size.store(size);
-      fill.buffer.DiscardBefore(size);
-    }
+    end_offset =
+        std::max(offset, std::min(end_offset, fetched_offset_ + published_fill_->max_size));
+    DiscardCachedBytes(end_offset);
   }
   end_offset = GetFetchBuffer().Extend(end_offset);
   if (end_offset > offset) reads_.push_back({id, offset, end_offset, end_offset});

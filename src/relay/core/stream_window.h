@@ -35,6 +35,8 @@ class StreamWindow {
 
   // Makes the window, which must be new, a cache fill that other streams can find.
   void PublishAsCacheFill(const RelayPlan& plan);
+  // Sets how many of its newest bytes a cache fill keeps, up to the size in its first plan.
+  void SetCacheSize(Bytes size);
   // Looks up the plan's cache fill, and those of the unsent splices directly before the last.
   // Earlier bytes come from the origin. A stream waits if it is ahead of its fill or the fill is
   // absent, because it has no reservation on the origin until it gets a new plan.
@@ -92,6 +94,8 @@ class StreamWindow {
     bool is_complete = false;
   };
 
+  // Keeps the cache fill within its size once it has the bytes before `end_offset`.
+  void DiscardCachedBytes(Bytes end_offset);
   // Null if no cache fill supplies the byte at `offset`.
   const CachedSplice* FindCachedSplice(Bytes offset) const;
   StreamBuffer& GetFetchBuffer() { return published_fill_ ? published_fill_->buffer : own_buffer_; }

@@ -1,0 +1,24 @@
+#pragma once
+
+#include <span>
+#include <vector>
+
+#include "admission/stream.h"
+
+namespace wavelength {
+
+// The buffer that the cache fills of one relay reserve together, over time.
+class CacheOccupancy {
+ public:
+  // `sign` is 1 or -1, and `now` never decreases.
+  void AddFill(const Reservation& fill, int sign, LedgerTime now);
+  // The most that they will reserve from `now` on, together with `added_fills`.
+  Bytes ComputePeakSize(LedgerTime now, std::span<const Reservation> added_fills = {}) const;
+
+ private:
+  Bytes final_size_;             // The sum of the sizes that the fills keep until their evictions.
+  int64_t first_interval_ = 0;   // A ledger time over kWindowSizeInterval.
+  std::vector<Bytes> excesses_;  // Above final_size_, for each interval from that one.
+};
+
+}  // namespace wavelength
