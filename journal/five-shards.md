@@ -28,7 +28,17 @@ Simulated: 10 origins, 50 relays, 150 plays a second for 20 s, about 400 Mb/s of
 The grace time was kept. The other two do not end the loop, and gain little beside it. It lasts for the 280 ms that a proof's lifetime leaves of P1's second, never exceeds the `limit`, and does not apply to the load that other
 shards have announced. Origins that fill within seconds used to queue a play in about half of the seeds, and now do in none of 20. Cells were not needed.
 
-**Not measured:** real processes with this change, at any size.
+## On 32 cores
+
+The same case ran at `ea60cf0a`, which lacks the grace time, with 7 to 9% steal. **Both** collapsed when the machine ran out of CPU time: five shards at 59 s and 19,000 viewers, and one shard at 73 s and 23,000. No limit changed.
+So the loop above is not shown to cause that collapse, and the grace time's effect on real processes is not measured.
+
+| Cores over the whole run | Controllers' HTTP | Their core | Their accepts and leader polls | etcd | Relays' HTTP | Viewers' handshakes |
+|---|---|---|---|---|---|---|
+| Five shards | 1.96 | 0.69 | 0.50 | 1.54 | 3.7 | 2.7 |
+| One shard | 0.5 | 0.3 | 0 | 1.02 | 3.6 | 2.1 |
+
+Within 15 s, under 500 viewers played, and no play was admitted again. Viewers left slow but live connections, and each retry cost a TLS handshake. No node had closed for a lack of CPU time before.
 
 ## The overbooking seeds
 
@@ -40,7 +50,7 @@ shards have announced. Origins that fill within seconds used to queue a play in 
 | 4101011 | Model: a backlog was acknowledged at the former rate for 0.6 s after a drop | The meters follow the drop |
 | 4101764, 4000682; probably 3001216 and 4101576 | Checker: the ledger time had omitted an outage of about 5 s, in which the window kept fetching. The planner used that reported progress | The checker adds the reserved rate times the omitted time |
 
-Every change gives a seed another history, so each cause has a unit test instead. [The remaining seeds](../docs/simulation.md#failing-seeds) are rarer: two overbookings in a sweep that was stopped after 4,100 to 6,500 seeds, against four in 6,000 before.
+Every change gives a seed another history, so each cause has a unit test instead. [The remaining seeds](../docs/simulation.md#failing-seeds) are rarer: one overbooking in 5,300 new seeds (6004438), against four in 6,000 before. The target of 50,000 without one is missed.
 
 The new model changed the history of the test of a declared link's recovery, which then failed, as it did with one of six other seeds before. An offer of 4% above the link's rate left gaps: 6 of 20 seeds stopped short of that rate.
 Postponing the padding of a congested path left 5, and a longer permitted queue 6. With an offer of 14% above it, none does.
