@@ -15,6 +15,13 @@ constexpr std::string_view kProfiles =
     "urn:mpeg:dash:profile:isoff-live:2011,urn:dvb:dash:profile:dvb-dash:2014,"
     "urn:dvb:dash:profile:dvb-dash:isoff-ext-live:2014";
 
+// Turns on CMCD in dash.js and Shaka Player. A relay finds skips in it; see docs/hls.md.
+constexpr std::string_view kServiceDescription =
+    R"(<ServiceDescription id="0"><ClientDataReporting>)"
+    R"(<CMCDParameters schemeIdUri="urn:mpeg:dash:cta-5004:2023" version="1" mode="query" )"
+    R"(includeInRequests="segment" keys="bl bs d su"/></ClientDataReporting></ServiceDescription>)"
+    "\n";
+
 std::string EscapeXml(std::string_view text) {
   std::string escaped;
   for (const char character : text) {
@@ -39,9 +46,14 @@ std::string FormatSegmentTemplate(const CmafPresentation& presentation, CmafTrac
   const bool is_video = track.kind == TrackKind::kVideo;
   const int timescale = is_video ? static_cast<int>(TsTicks::period::den)
                                  : tracks.audio[track.index].format.GetSampleRate();
+  const size_t count = is_video ? keyframes.size() : presentation.CountAudioSegments(track.index);
   const auto get_start_time = [&](size_t index) {
-    const TsTicks offset =
-        is_video || index == keyframes.size() ? tracks.first_picture_time : tracks.time_offset;
+    if (!is_video && index == count) {
+      const TsTicks time = tracks.audio[track.index].last_frame_time + tracks.time_offset;
+      return ConvertToSamples(time, timescale) + kAacFrameSampleCount;
+    }
+    if (!is_video && index == 0) return int64_t{0};
+    const TsTicks offset = is_video ? tracks.first_picture_time : tracks.time_offset;
     return ConvertToSamples(std::chrono::round<TsTicks>(keyframes[index].time) + offset, timescale);
   };
   const auto get_duration = [&](size_t index) {
@@ -53,10 +65,10 @@ std::string FormatSegmentTemplate(const CmafPresentation& presentation, CmafTrac
       "\n",
       timescale, ConvertToSamples(tracks.first_picture_time, timescale), track.Format(),
       kInitSegmentExtension, presentation.FormatSegmentPrefix(track), kCmafSegmentExtension);
-  for (size_t index = 0; index < keyframes.size();) {
+  for (size_t index = 0; index < count;) {
     const size_t first_index = index++;
     const int64_t duration = get_duration(first_index);
-    while (index < keyframes.size() && get_duration(index) == duration) ++index;
+    while (index < count && get_duration(index) == duration) ++index;
     text += first_index == 0 ? fmt::format(R"(<S t="{}")", get_start_time(0)) : "<S";
     if (index > first_index + 1) text += fmt::format(R"( r="{}")", index - first_index - 1);
     text += fmt::format(" d=\"{}\"/>\n", duration);
@@ -138,14 +150,17 @@ std::string FormatDashManifest(const CmafPresentation& presentation,
       R"(<?xml version="1.0" encoding="UTF-8"?>)"
       "\n"
       R"(<MPD xmlns="urn:mpeg:dash:schema:mpd:2011" xmlns:dvb="urn:dvb:dash:dash-extensions:2014-1" )"
-      R"(profiles="{}" type="static" mediaPresentationDuration="PT{:.6f}S" minBufferTime="PT2S">)"
+      R"(profiles="{}" type="static" mediaPresentationDuration="PT{:.6f}S" minBufferTime="PT2S" )"
+      R"(maxSegmentDuration="PT{}S">)"
       "\n",
-      kProfiles, ToSeconds(presentation.ladder[0].duration()));
+      kProfiles, ToSeconds(presentation.ladder[0].duration()),
+      FindTargetDuration(presentation.ladder).count());
   for (size_t index = 0; index < base_urls.size(); ++index) {
     text += fmt::format(R"(<BaseURL serviceLocation="{0}" dvb:priority="{0}" dvb:weight="1">{1})"
                         "</BaseURL>\n",
                         index + 1, EscapeXml(base_urls[index]));
   }
+  text += kServiceDescription;
   text += "<Period id=\"0\" start=\"PT0S\">\n" + FormatVideoSet(presentation);
   for (uint32_t index = 0; index < presentation.audio_labels.size(); ++index) {
     text += FormatAudioSet(presentation, index);

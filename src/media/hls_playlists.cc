@@ -4,16 +4,48 @@
 #include <fmt/ranges.h>
 
 #include <algorithm>
+#include <numeric>
 
 #include "base/number_text.h"
+#include "media/cmaf/fragments.h"
 #include "media/position_track.h"
 
 namespace wavelength {
 namespace {
 
-// Apple's player abandons a response after one target duration, and a paced segment of 2 s can
-// take up to this long.
-constexpr std::chrono::seconds kMinTargetDuration = 6s;
+// Audio that starts within this time of the video's first decode time is taken to start with it.
+// That covers the delay of two reordered frames at 24 frames a second.
+constexpr TsTicks kMaxAudioShift = 90ms;
+
+// The start of each segment, and the end of the last.
+std::vector<Duration> ListVideoTimes(RenditionLadder ladder) {
+  const KeyframeTable& keyframes = ladder[0].keyframes();
+  std::vector<Duration> times(keyframes.size() + 1);
+  for (size_t index = 0; index < times.size(); ++index) times[index] = keyframes[index].time;
+  return times;
+}
+
+// Shaka Player moves the first frame of each segment to its time in the playlist. So these are
+// exact for contiguous frames, and count from the first frame if they can.
+std::vector<Duration> ListAudioTimes(const CmafPresentation& presentation, size_t audio_index) {
+  const CmafTracks::Audio& audio = presentation.tracks.audio[audio_index];
+  const int sample_rate = audio.format.GetSampleRate();
+  const TsTicks shift = abs(audio.first_frame_time) > kMaxAudioShift ? audio.first_frame_time : 0s;
+  const size_t count = presentation.CountAudioSegments(audio_index);
+  std::vector<Duration> times{0s};
+  for (size_t index = 1; index <= count; ++index) {
+    const TsTicks time =
+        index < count ? std::chrono::round<TsTicks>(presentation.ladder[0].keyframes()[index].time)
+                      : audio.last_frame_time + 1ms;
+    const int64_t frame_count =
+        (ConvertToSamples(time - audio.first_frame_time, sample_rate) + kAacFrameSampleCount - 1) /
+        kAacFrameSampleCount;
+    const Duration start_time = std::chrono::round<Duration>(shift) +
+                                Duration(1s) * frame_count * kAacFrameSampleCount / sample_rate;
+    times.push_back(std::max(start_time, times.back()));
+  }
+  return times;
+}
 
 std::string FormatPlaylistHeader(int version, std::chrono::seconds target_duration) {
   return fmt::format(
@@ -22,37 +54,52 @@ std::string FormatPlaylistHeader(int version, std::chrono::seconds target_durati
 }
 
 // In a compact playlist, this line is followed by the prefix and the suffix of the segments' URLs,
-// and then by "COUNT SECONDS" for each run of segments with one duration.
+// and then by "COUNT SECONDS..." for each run of segments whose durations repeat that cycle.
 constexpr std::string_view kRunsMarker = "#WAVELENGTH-RUNS\n";
 
-std::string_view TakeLine(std::string_view& text) {
-  const std::string_view line = text.substr(0, text.find('\n'));
-  text.remove_prefix(std::min(line.size() + 1, text.size()));
-  return line;
+// The cycle of segments of 2 s with AAC at 44.1 kHz.
+constexpr size_t kMaxRunPeriod = 128;
+
+// The period and the length of the prefix that has the most repeated durations.
+std::pair<size_t, size_t> FindFirstRun(std::span<const Duration> durations) {
+  size_t best_period = 1;
+  size_t best_count = 0;  // Of repetitions.
+  for (size_t period = 1; period <= kMaxRunPeriod && period + best_count < durations.size();
+       ++period) {
+    const size_t count =
+        std::ranges::mismatch(durations, durations.subspan(period)).in1 - durations.begin();
+    if (count > best_count && count >= period) std::tie(best_period, best_count) = std::pair(period, count);
+  }
+  return {best_period, best_period + best_count};
+}
+
+std::string_view TakeField(std::string_view& text, char delimiter) {
+  const std::string_view field = text.substr(0, text.find(delimiter));
+  text.remove_prefix(std::min(field.size() + 1, text.size()));
+  return field;
 }
 
 // `map_tag` is empty for MPEG-TS.
-std::string FormatSegmentList(RenditionLadder ladder, Duration start_time, std::string_view map_tag,
+std::string FormatSegmentList(RenditionLadder ladder, std::span<const Duration> times,
+                              Duration start_time, std::string_view map_tag,
                               std::string_view url_prefix, std::string_view url_suffix) {
-  const KeyframeTable& keyframes = ladder[0].keyframes();
-  std::string runs = fmt::format("{}{}\n{}\n", kRunsMarker, url_prefix, url_suffix);
-  std::chrono::seconds target_duration = kMinTargetDuration;
-  const auto get_duration = [&](size_t index) {
-    return keyframes[index + 1].time - keyframes[index].time;
-  };
-  for (size_t index = 0; index < keyframes.size();) {
-    const size_t first_index = index++;
-    const Duration duration = get_duration(first_index);
-    while (index < keyframes.size() && get_duration(index) == duration) ++index;
-    target_duration = std::max(target_duration, std::chrono::ceil<std::chrono::seconds>(duration));
-    fmt::format_to(std::back_inserter(runs), "{} {:.6f}\n", index - first_index,
-                   ToSeconds(duration));
-  }
-  std::string text = FormatPlaylistHeader(map_tag.empty() ? 3 : 6, target_duration);
+  std::string text = FormatPlaylistHeader(map_tag.empty() ? 3 : 6, FindTargetDuration(ladder));
   if (start_time > 0s) {
     text += fmt::format("#EXT-X-START:TIME-OFFSET={:.6f}\n", ToSeconds(start_time));
   }
-  return text.append(map_tag) + runs;
+  text += fmt::format("{}{}{}\n{}\n", map_tag, kRunsMarker, url_prefix, url_suffix);
+  std::vector<Duration> durations(times.size());
+  std::adjacent_difference(times.begin(), times.end(), durations.begin());
+  for (auto remaining = std::span(durations).subspan(1); !remaining.empty();) {
+    const auto [period, count] = FindFirstRun(remaining);
+    text += std::to_string(count);
+    for (const Duration duration : remaining.first(period)) {
+      fmt::format_to(std::back_inserter(text), " {:.6f}", ToSeconds(duration));
+    }
+    text += '\n';
+    remaining = remaining.subspan(count);
+  }
+  return text;
 }
 
 // A quoted string has no escape sequences.
@@ -137,7 +184,7 @@ std::string FormatMasterPlaylist(RenditionLadder ladder,
 
 std::string FormatMediaPlaylist(RenditionLadder ladder, Duration start_time,
                                 std::string_view url_prefix, std::string_view url_suffix) {
-  return FormatSegmentList(ladder, start_time, "", url_prefix, url_suffix);
+  return FormatSegmentList(ladder, ListVideoTimes(ladder), start_time, "", url_prefix, url_suffix);
 }
 
 std::string FormatCmafMasterPlaylist(const CmafPresentation& presentation,
@@ -174,10 +221,13 @@ std::string FormatCmafMediaPlaylist(const CmafPresentation& presentation, CmafTr
            fmt::format("#EXTINF:{:.6f},\n{}{}\n#EXT-X-ENDLIST\n", ToSeconds(duration), stem,
                        kSubtitleSegmentExtension);
   }
-  return FormatSegmentList(presentation.ladder, start_time,
-                           fmt::format("#EXT-X-MAP:URI=\"{}{}\"\n", stem, kInitSegmentExtension),
-                           fmt::format("{}{}", url_prefix, presentation.FormatSegmentPrefix(track)),
-                           kCmafSegmentExtension);
+  return FormatSegmentList(
+      presentation.ladder,
+      track.kind == TrackKind::kAudio ? ListAudioTimes(presentation, track.index)
+                                      : ListVideoTimes(presentation.ladder),
+      start_time, fmt::format("#EXT-X-MAP:URI=\"{}{}\"\n", stem, kInitSegmentExtension),
+      fmt::format("{}{}", url_prefix, presentation.FormatSegmentPrefix(track)),
+      kCmafSegmentExtension);
 }
 
 std::string ExpandMediaPlaylist(std::string playlist) {
@@ -186,15 +236,15 @@ std::string ExpandMediaPlaylist(std::string playlist) {
   if (marker_offset == std::string::npos) return playlist;
   std::string text = playlist.substr(0, marker_offset + 1);
   std::string_view runs = std::string_view(playlist).substr(text.size() + kRunsMarker.size());
-  const std::string_view url_prefix = TakeLine(runs);
-  const std::string_view url_suffix = TakeLine(runs);
+  const std::string_view url_prefix = TakeField(runs, '\n');
+  const std::string_view url_suffix = TakeField(runs, '\n');
   for (uint32_t index = 0; !runs.empty();) {
-    const std::string_view run = TakeLine(runs);
-    const std::string_view seconds = run.substr(run.find(' ') + 1);
-    for (uint32_t count = ParseNumber<uint32_t>(run.substr(0, run.find(' '))).value_or(0);
-         count > 0; --count) {
-      fmt::format_to(std::back_inserter(text), "#EXTINF:{},\n{}{}{}\n", seconds, url_prefix,
-                     index++, url_suffix);
+    std::string_view cycle = TakeField(runs, '\n');
+    uint32_t count = ParseNumber<uint32_t>(TakeField(cycle, ' ')).value_or(0);
+    for (std::string_view durations; count > 0; --count) {
+      if (durations.empty()) durations = cycle;
+      fmt::format_to(std::back_inserter(text), "#EXTINF:{},\n{}{}{}\n", TakeField(durations, ' '),
+                     url_prefix, index++, url_suffix);
     }
   }
   return text + "#EXT-X-ENDLIST\n";

@@ -1,48 +1,25 @@
-"""Requests playlists and segments, and plays them with hls.js."""
+"""Requests playlists and segments, and plays them with the libraries of segment_players.js."""
 
 import contextlib
 import functools
 import http.server
+import subprocess
 import threading
 from pathlib import Path
 from urllib.parse import urljoin
 
 from harness import send_request, wait_until
 
-LIBRARY_DIRECTORY = Path(__file__).parents[2] / "web/node_modules/hls.js/dist"
-
-# Default settings. A stall is a `waiting` event that neither the start nor a seek explains.
-PLAYER_SCRIPT = """
-const [url, done] = arguments;
-const script = document.head.appendChild(document.createElement('script'));
-script.src = '/hls.js';
-script.onload = () => {
-  const video = document.body.appendChild(document.createElement('video'));
-  const record = window.record = {stalls: [], errors: [], segments: [], startTimes: []};
-  let requestTime = performance.now();
-  video.onseeking = () => requestTime ??= performance.now();
-  video.onwaiting = () => requestTime || video.seeking || record.stalls.push(video.currentTime);
-  video.onplaying = () => {
-    if (requestTime) record.startTimes.push((performance.now() - requestTime) / 1000);
-    requestTime = null;
-  };
-  const hls = window.hls = new Hls();
-  hls.on(Hls.Events.ERROR, (_, error) => record.errors.push([error.details, error.fatal]));
-  hls.on(Hls.Events.FRAG_LOADED, (_, {frag, networkDetails}) => frag.type === 'main' &&
-    record.segments.push({
-    index: frag.sn, relay: networkDetails.getResponseHeader('Wavelength-Relay'),
-    first_byte_time: (performance.timeOrigin + frag.stats.loading.first) / 1000}));
-  hls.loadSource(url);
-  hls.attachMedia(video);
-  video.muted = true;
-  video.addEventListener('canplay', () => video.play(), {once: true});
-  done();
-};
-"""
+LIBRARY_DIRECTORY = Path(__file__).parents[2] / "web/node_modules"
+PLAYER_SCRIPT = Path(__file__).with_name("segment_players.js").read_text()
 
 
 def get_master_url(cluster, title_id, viewer, query=""):
     return f"{cluster.url}/v1/titles/{title_id}/master.m3u8?viewer={viewer}{query}"
+
+
+def get_dash_url(cluster, title_id, viewer, query=""):
+    return f"{cluster.url}/v1/titles/{title_id}/manifest.mpd?viewer={viewer}{query}"
 
 
 def list_playlist_urls(url, headers=None):
@@ -55,6 +32,18 @@ def list_playlist_urls(url, headers=None):
 def list_segment_urls(master_url):
     [media_url] = list_playlist_urls(master_url)
     return list_playlist_urls(media_url)
+
+
+def decode_track(url, track):
+    """Returns the checksums of the frames of one track, such as "a:1".
+
+    FFmpeg ends all tracks of a DASH manifest with the first that ends, so this decodes only one.
+    """
+    result = subprocess.run(
+        f"ffmpeg -v error -xerror -i {url} -map 0:{track} -f framemd5 -".split(),
+        capture_output=True, text=True, timeout=90)
+    assert result.returncode == 0, result.stderr
+    return [line.split()[-1] for line in result.stdout.splitlines() if line.startswith("0,")]
 
 
 class QuietHandler(http.server.SimpleHTTPRequestHandler):
@@ -72,10 +61,10 @@ def serve_directory(directory):
         server.shutdown()
 
 
-def start_player(browser, master_url):
+def start_player(browser, manifest_url, library="hls.js"):
     with serve_directory(LIBRARY_DIRECTORY) as page_url:
         browser.get(page_url)
-        browser.execute_async_script(PLAYER_SCRIPT, master_url)
+        browser.execute_async_script(PLAYER_SCRIPT, library, manifest_url)
     wait_until(lambda: read_record(browser)["startTimes"])
 
 

@@ -9,8 +9,8 @@ from urllib.request import urlopen
 
 import pytest
 from harness import Cluster, send_request, wait_until
-from hls_support import (get_master_url, list_playlist_urls, list_segment_urls, read_record,
-                         start_player)
+from hls_support import (get_dash_url, get_master_url, list_playlist_urls, list_segment_urls,
+                         read_record, start_player)
 from media_support import (FRAME_RATE, force_downgrade, generate_clip, list_causes, list_events,
                            run_ingest, set_egress_caps, wait_for_reservation)
 from test_players import PICTURE_SIZE, PLAYER_COMMANDS, get_stream_url
@@ -145,11 +145,14 @@ def test_invalid_requests_are_refused(cluster):
 
 
 @pytest.mark.real_time
-def test_hls_js_plays_through_a_drop_a_relay_kill_and_a_seek(start_cluster, tmp_path, browser):
+@pytest.mark.parametrize("library, get_url", [
+    ("hls.js", get_master_url), ("dash.js", get_dash_url), ("shaka", get_dash_url)])
+def test_library_plays_through_a_drop_a_relay_kill_and_a_seek(
+        start_cluster, tmp_path, browser, library, get_url):
     cluster = start_cluster(
         {"catalog": {"title_count": 0}, "topology": {"relay_count": 2}})
     run_ingest(cluster, generate_clip(tmp_path / "long.mp4", 70))
-    start_player(browser, get_master_url(cluster, "long", "a"))
+    start_player(browser, get_url(cluster, "long", "a"), library)
     browser.wait_for_video_time(3)
     force_downgrade(cluster, "a", "long")
     browser.wait_for_video_time(9)
@@ -160,7 +163,8 @@ def test_hls_js_plays_through_a_drop_a_relay_kill_and_a_seek(start_cluster, tmp_
     cluster.run_command("fault", "kill", relay)
     segment = wait_until(lambda: next(
         (entry for entry in read_record(browser)["segments"] if entry["relay"] != relay), None))
-    assert segment["first_byte_time"] - kill_time < 3
+    if library == "hls.js":  # The others request nothing while their smaller buffers are full.
+        assert segment["first_byte_time"] - kill_time < 3
     browser.wait_for_video_time(2 * segment["index"] + 3)
     browser.execute_script("document.querySelector('video').currentTime = 65")
     wait_until(lambda: browser.read_video("ended"))

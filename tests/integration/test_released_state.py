@@ -10,6 +10,7 @@ import pytest
 
 from api_support import get_reason, get_status, list_events, request_play, write_trace
 from harness import wait_until
+from hls_support import decode_track, get_dash_url
 from media_support import run_ingest
 from release_state import SCENARIO, SNAPSHOT_INTERVAL, read_state, write_secret
 
@@ -47,6 +48,10 @@ def test_opens_the_disks_of_a_release(archive_file, start_cluster, tmp_path, net
     for path in expected["streams"]:
         assert cluster.send_request("PATCH", path, {"paused": False}).json()["state"] == "admitted"
     assert len(list_events(cluster, "--type", "refusal")) == SNAPSHOT_INTERVAL
+
+    for track in ("v:0", "a:0"):
+        frames = decode_track(get_dash_url(cluster, "clip", "dash-" + track[0]), track)
+        assert frames and frames == decode_track(f"{cluster.url}/v1/titles/clip/stream.ts", track)
 
     cluster.run_command("ingest", "--remove", "clip")
     wait_until(lambda: cluster.send_request("GET", "/v1/titles/clip").status == 404)

@@ -3,8 +3,8 @@
 #include <algorithm>
 #include <cstdlib>
 
+#include "media/cmaf/audio_frames.h"
 #include "media/cmaf/box_writer.h"
-#include "media/cmaf/codec_headers.h"
 
 namespace wavelength {
 namespace {
@@ -65,19 +65,6 @@ void WriteAudioChunk(BoxWriter& writer, const ChunkHeader& header,
       [&] {
         for (const std::string_view frame : frames) writer.WriteBytes(frame);
       });
-}
-
-// Calls visit(time, frame) for each AAC frame.
-void VisitAudioFrames(const ElementaryStream& stream, const auto& visit) {
-  for (size_t index = 0; index < stream.packets.size(); ++index) {
-    std::string_view payload = stream.GetPayload(index);
-    int64_t sample_count = 0;
-    while (const std::optional<AdtsFrame> frame = TakeAdtsFrame(payload)) {
-      const TsTicks delay = TsTicks(1s) * sample_count / frame->format.GetSampleRate();
-      visit(stream.packets[index].presentation_time + delay, *frame);
-      sample_count += kAacFrameSampleCount;
-    }
-  }
 }
 
 }  // namespace
@@ -156,16 +143,17 @@ std::string FormatAudioSegment(std::span<const ElementaryStream* const> sources,
     frames.clear();
   };
   for (const ElementaryStream* source : sources) {
-    VisitAudioFrames(*source, [&](TsTicks time, const AdtsFrame& frame) {
-      if (time < start_time || time >= end_time) return;
-      const int64_t sample = ConvertToSamples(time + time_offset, frame.format.GetSampleRate());
+    for (const TimedAudioFrame& frame : ListAudioFrames(*source)) {
+      if (frame.time < start_time || frame.time >= end_time) continue;
+      const int64_t sample =
+          ConvertToSamples(frame.time + time_offset, frame.format.GetSampleRate());
       // The frames of a chunk are contiguous, so a gap or an overlap starts another.
       const int64_t expected_sample =
           header.decode_time + std::ssize(frames) * kAacFrameSampleCount;
       if (std::abs(sample - expected_sample) > kAacFrameSampleCount / 2) write_chunk();
       if (frames.empty()) header.decode_time = sample;
       frames.push_back(frame.payload);
-    });
+    }
   }
   write_chunk();
   return output;

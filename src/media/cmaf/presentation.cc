@@ -3,6 +3,18 @@
 #include <algorithm>
 
 namespace wavelength {
+namespace {
+
+// Apple's player abandons a response after one target duration, and a paced segment of 2 s can
+// take up to this long. Shaka Player sleeps for 1 s if its video is that far ahead of its audio.
+constexpr std::chrono::seconds kMinTargetDuration = 6s;
+
+}  // namespace
+
+size_t CmafPresentation::CountAudioSegments(size_t audio_index) const {
+  const auto time = std::chrono::floor<Duration>(tracks.audio[audio_index].last_frame_time);
+  return ladder[0].keyframes().FindAtOrBeforeTime(time) + 1;
+}
 
 Rate FindPeakSegmentRate(const Rendition& rendition) {
   const KeyframeTable& keyframes = rendition.keyframes();
@@ -14,6 +26,15 @@ Rate FindPeakSegmentRate(const Rendition& rendition) {
     rate = std::max(rate, (end.offset - start.offset) / (end.time - start.time));
   }
   return rate;
+}
+
+std::chrono::seconds FindTargetDuration(RenditionLadder ladder) {
+  const KeyframeTable& keyframes = ladder[0].keyframes();
+  Duration duration = kMinTargetDuration;
+  for (size_t index = 0; index < keyframes.size(); ++index) {
+    duration = std::max(duration, keyframes[index + 1].time - keyframes[index].time);
+  }
+  return std::chrono::ceil<std::chrono::seconds>(duration);
 }
 
 }  // namespace wavelength

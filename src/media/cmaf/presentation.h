@@ -23,6 +23,9 @@ struct CmafPresentation {
     return CmafSegmentPrefix{track, tracks.time_offset}.Format();
   }
 
+  // The track has no segment after that of its last frame.
+  size_t CountAudioSegments(size_t audio_index) const;
+
   RenditionLadder ladder;
   const CmafTracks& tracks;
   std::vector<TrackLabel> audio_labels;  // One for each of tracks.audio.
@@ -31,6 +34,9 @@ struct CmafPresentation {
 
 // The greatest rate of a segment in MPEG-TS. It includes every audio track.
 Rate FindPeakSegmentRate(const Rendition& rendition);
+
+// An upper bound of the durations of the title's segments.
+std::chrono::seconds FindTargetDuration(RenditionLadder ladder);
 
 // The mean.
 inline double ComputeFrameRate(const Rendition& rendition) {

@@ -2,8 +2,8 @@
 
 #include <algorithm>
 
+#include "media/cmaf/audio_frames.h"
 #include "media/cmaf/box_writer.h"
-#include "media/cmaf/ts_demuxer.h"
 
 namespace wavelength {
 namespace {
@@ -111,39 +111,48 @@ Status ParseFirstFrame(const ElementaryStream& video, CmafTracks& tracks) {
   return {};
 }
 
-Result<CmafTracks::Audio> ParseAudio(const ElementaryStream& stream) {
-  std::string_view payloads = stream.payloads;
-  std::optional<AacFormat> format;
-  int64_t sample_count = 0;
-  int64_t byte_count = 0;
-  while (const std::optional<AdtsFrame> frame = TakeAdtsFrame(payloads)) {
-    if (!format) format = frame->format;
-    sample_count += kAacFrameSampleCount;
-    byte_count += std::ssize(frame->payload);
+Result<CmafTracks::Audio> ParseAudio(const ElementaryStream& head, const ElementaryStream& tail) {
+  const std::vector<TimedAudioFrame> first_frames = ListAudioFrames(head);
+  const std::vector<TimedAudioFrame> last_frames = ListAudioFrames(tail);
+  if (first_frames.empty() || last_frames.empty()) {
+    return MakeInvalidArgument("it has no AAC frame in the title's first or last {} s",
+                               ToSeconds(CmafTracks::kExcerptDuration));
   }
-  if (!format) return MakeInvalidArgument("it has no AAC frame near the start of the title");
-  if (format->GetChannelCount() == 0) {
+  const AacFormat format = first_frames[0].format;
+  if (format.GetChannelCount() == 0) {
     return MakeInvalidArgument("only a program config element states its channels");
   }
-  return CmafTracks::Audio{*format, Rate(8 * byte_count * format->GetSampleRate() / sample_count)};
+  int64_t byte_count = 0;
+  for (const auto* frames : {&first_frames, &last_frames}) {
+    for (const TimedAudioFrame& frame : *frames) {
+      if (frame.format != format) return MakeInvalidArgument("it changes its channels or its rate");
+      byte_count += std::ssize(frame.payload);
+    }
+  }
+  const int64_t sample_count =
+      (std::ssize(first_frames) + std::ssize(last_frames)) * kAacFrameSampleCount;
+  return CmafTracks::Audio{format, Rate(8 * byte_count * format.GetSampleRate() / sample_count),
+                           first_frames.front().time, last_frames.back().time};
 }
 
 }  // namespace
 
-Result<CmafTracks> CmafTracks::Parse(std::string_view excerpt, size_t audio_track_count) {
-  TsDemuxer demuxer(0s);
-  demuxer.AppendInput(excerpt);
+Result<CmafTracks> CmafTracks::Parse(const Excerpts& excerpts, size_t audio_track_count) {
+  TsDemuxer head(0s);
+  TsDemuxer tail(excerpts.tail_start_time);
+  head.AppendInput(excerpts.head);
+  tail.AppendInput(excerpts.tail);
   CmafTracks tracks;
-  WL_RETURN_IF_ERROR(ParseFirstFrame(demuxer.video(), tracks));
-  demuxer.audio().resize(audio_track_count);
-  for (const ElementaryStream& stream : demuxer.audio()) {
-    const Result<Audio> audio = ParseAudio(stream);
-    if (!audio)
-      return audio.error().WithContext(fmt::format("audio track {}", tracks.audio.size()));
+  WL_RETURN_IF_ERROR(ParseFirstFrame(head.video(), tracks));
+  head.audio().resize(audio_track_count);
+  tail.audio().resize(audio_track_count);
+  for (size_t index = 0; index < audio_track_count; ++index) {
+    const Result<Audio> audio = ParseAudio(head.audio()[index], tail.audio()[index]);
+    if (!audio) return audio.error().WithContext(fmt::format("audio track {}", index));
     tracks.audio.push_back(*audio);
-    tracks.time_offset = std::max(tracks.time_offset, -stream.packets[0].presentation_time);
+    tracks.time_offset = std::max(tracks.time_offset, -audio->first_frame_time);
   }
-  tracks.first_picture_time = demuxer.video().packets[0].presentation_time + tracks.time_offset;
+  tracks.first_picture_time = head.video().packets[0].presentation_time + tracks.time_offset;
   return tracks;
 }
 

@@ -14,16 +14,24 @@ struct CmafTracks {
   struct Audio {
     AacFormat format;
     Rate mean_rate;
+    // On the title's decode timeline.
+    TsTicks first_frame_time{};
+    TsTicks last_frame_time{};
   };
 
-  // The excerpt that Parse needs has the audio of at least this time from the title's start, and
-  // this many video packets. A track of a ladder starts at most 2 s after the video.
-  static constexpr Duration kExcerptDuration = 3s;
-  static constexpr int kExcerptVideoPacketCount = 64;
+  // A TsExcerptFilter's excerpts of a title, each with at least kExcerptDuration of all its audio.
+  struct Excerpts {
+    std::string_view head;  // Of the top rendition, with kHeadVideoPacketCount video packets.
+    std::string_view tail;
+    Duration tail_start_time{};
+  };
 
-  // From a TsExcerptFilter's excerpt of the top rendition. Fails with the reason if CMAF cannot
-  // carry the title.
-  static Result<CmafTracks> Parse(std::string_view excerpt, size_t audio_track_count);
+  // An audio track of a ladder starts and ends within 2 s of the video.
+  static constexpr Duration kExcerptDuration = 3s;
+  static constexpr int kHeadVideoPacketCount = 64;
+
+  // Fails with the reason if CMAF cannot carry the title.
+  static Result<CmafTracks> Parse(const Excerpts& excerpts, size_t audio_track_count);
 
   // As in RFC 6381.
   std::string FormatVideoCodec() const;

@@ -70,23 +70,36 @@ Task<Result<CmafTracks>> CmafFiles::LoadTracks(const StreamReply& stream,
     }
     co_await SleepFor(kLoadPollInterval);
   }
-  const size_t end_index =
-      title.renditions()[0].keyframes().FindAtOrBeforeTime(CmafTracks::kExcerptDuration) + 1;
-  const MediaExcerptQuery query = MakeExcerptQuery(
-      title, 0, 0, end_index, {.video_packet_count = CmafTracks::kExcerptVideoPacketCount});
-  const std::vector<std::string> origins = ListOrigins(stream, placed);
-  const Result<std::string> excerpt = co_await titles_.FetchExcerpt(query, origins);
+  Result<CmafTracks> tracks = co_await ReadTracks(stream, placed);
   const std::lock_guard lock(mutex_);
   loading_versions_.erase(title.version());
-  if (!excerpt) co_return excerpt.error();
-  Result<CmafTracks> tracks = CmafTracks::Parse(*excerpt, title.metadata().audio_languages.size());
-  if (!tracks) {
-    tracks = tracks.error().WithContext(
-        "the title plays only as MPEG-TS until it is ingested again without --ladder");
-  }
+  if (!tracks && tracks.error().code == ErrorCode::kUnavailable) co_return tracks;
   if (tracks_by_version_.size() == kMaxCachedVersionCount) tracks_by_version_.clear();
   tracks_by_version_.emplace(title.version(), tracks);
   co_return tracks;
+}
+
+Task<Result<CmafTracks>> CmafFiles::ReadTracks(const StreamReply& stream,
+                                               const PlacedTitle& placed) {
+  const Title& title = *placed.title;
+  const KeyframeTable& keyframes = title.renditions()[0].keyframes();
+  const std::vector<std::string> origins = ListOrigins(stream, placed);
+  const MediaExcerptQuery head_query =
+      MakeExcerptQuery(title, 0, 0, keyframes.FindAtOrBeforeTime(CmafTracks::kExcerptDuration) + 1,
+                       {.video_packet_count = CmafTracks::kHeadVideoPacketCount});
+  WL_CO_ASSIGN_OR_RETURN(const std::string head,
+                         co_await titles_.FetchExcerpt(head_query, origins));
+  const size_t tail_index =
+      keyframes.FindAtOrBeforeTime(title.duration() - CmafTracks::kExcerptDuration);
+  const MediaExcerptQuery tail_query =
+      MakeExcerptQuery(title, title.rendition_count() - 1, tail_index, keyframes.size(), {});
+  WL_CO_ASSIGN_OR_RETURN(const std::string tail,
+                         co_await titles_.FetchExcerpt(tail_query, origins));
+  Result<CmafTracks> tracks = CmafTracks::Parse({head, tail, keyframes[tail_index].time},
+                                                title.metadata().audio_languages.size());
+  if (tracks) co_return tracks;
+  co_return tracks.error().WithContext(
+      "the title plays only as MPEG-TS until it is ingested again without --ladder");
 }
 
 Task<Result<HttpResponse>> CmafFiles::MakeFile(const StreamReply& stream, const PlacedTitle& placed,

@@ -19,7 +19,7 @@ class CmafFiles {
  public:
   explicit CmafFiles(ControllerTitles& titles) : titles_(titles) {}
 
-  // Reads the start of the title from an origin, once for each version. kInvalidArgument if CMAF
+  // Reads the title's start and end from an origin, once for each version. kInvalidArgument if CMAF
   // cannot carry the title.
   Task<Result<CmafTracks>> LoadTracks(const StreamReply& stream, const PlacedTitle& placed);
 
@@ -29,6 +29,7 @@ class CmafFiles {
                                       std::string_view name, std::string_view url_prefix);
 
  private:
+  Task<Result<CmafTracks>> ReadTracks(const StreamReply& stream, const PlacedTitle& placed);
   Task<Result<HttpResponse>> MakeAudioSegment(const StreamReply& stream, const PlacedTitle& placed,
                                               CmafSegmentPrefix prefix, uint32_t index);
   Task<Result<HttpResponse>> MakeSubtitles(const PlacedTitle& placed, uint32_t index,

@@ -41,6 +41,13 @@ std::string FormatDirectoryUrl(std::string_view base_url, std::string_view publi
   return fmt::format("{}/v1/streams/{}/{}/", base_url, public_id, is_cmaf ? "cmaf" : "hls");
 }
 
+// With separate audio, one failure ends two requests, and hls.js can then skip a copy.
+std::vector<std::string> RepeatLaterCopies(std::span<const std::string> relay_urls) {
+  std::vector<std::string> urls{relay_urls[0]};
+  for (const std::string& url : relay_urls.subspan(1)) urls.insert(urls.end(), 2, url);
+  return urls;
+}
+
 // An admitted stream that a request may read.
 struct ReadableStream {
   ApiReply reply;
@@ -188,7 +195,8 @@ class HlsRoutes {
     }
     std::vector<CmafVariantCopy> copies;
     std::vector<std::string> ts_playlist_urls;
-    for (const std::string& url : stream.relay_urls) {
+    for (const std::string& url :
+         tracks ? RepeatLaterCopies(stream.relay_urls) : stream.relay_urls) {
       copies.push_back({FormatDirectoryUrl(url, stream.reply.public_id, tracks.has_value()),
                         copies.empty() ? "" : fmt::format("?copy={}", copies.size())});
       ts_playlist_urls.push_back(copies.back().directory_url + "media.m3u8" + copies.back().query);
