@@ -68,7 +68,8 @@ std::pair<size_t, size_t> FindFirstRun(std::span<const Duration> durations) {
        ++period) {
     const size_t count =
         std::ranges::mismatch(durations, durations.subspan(period)).in1 - durations.begin();
-    if (count > best_count && count >= period) std::tie(best_period, best_count) = std::pair(period, count);
+    if (count > best_count && count >= period)
+      std::tie(best_period, best_count) = std::pair(period, count);
   }
   return {best_period, best_period + best_count};
 }

@@ -181,7 +181,8 @@ TEST_F(CmafManifestTest, ALongAudioPlaylistIsCompactAndExact) {
   double time_s = 0;
   for (size_t offset = 0; (offset = playlist.find("INF:", offset + 1)) != std::string::npos;) {
     time_s += std::stod(playlist.substr(offset + 4, 10));
-    const double frame_count = std::min(std::ceil((2 * ++segment_count - 0.059) * 46.875), 46'871.0);
+    const double frame_count =
+        std::min(std::ceil((2 * ++segment_count - 0.059) * 46.875), 46'871.0);
     ASSERT_NEAR(time_s, frame_count / 46.875, 2e-6) << segment_count;
   }
   EXPECT_EQ(segment_count, 500);
