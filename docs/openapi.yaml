@@ -33,7 +33,7 @@ paths:
                 max_wait_s: {type: number, minimum: 0}
                 viewer: {type: [string, integer], maxLength: 256}
                 stock_player: {type: boolean}
-                format: {enum: [ts, hls], default: ts}
+                format: {enum: [ts, hls, dash], default: ts}
                 window_s: {type: number, minimum: 8, default: 10}
                 replaces_stream: {type: string}
                 sequence: {type: integer, minimum: 0}
@@ -202,10 +202,29 @@ paths:
         - {name: max_wait_s, in: query, schema: {type: number}}
         - {name: viewer, in: query, schema: {type: string}}
         - {name: token, in: query, schema: {type: string}}
+        - {name: container, in: query, schema: {enum: [cmaf, ts]}}
       responses:
         "200":
           description: The master playlist of an admitted stream
           content: {application/vnd.apple.mpegurl: {}}
+        default: {$ref: "#/components/responses/Problem"}
+  /v1/titles/{id}/manifest.mpd:
+    get:
+      summary: Play in a DASH player
+      parameters:
+        - $ref: "#/components/parameters/id"
+        - {name: region, in: query, schema: {type: string}}
+        - {name: buffer_bytes, in: query, schema: {type: integer, default: 4194304}}
+        - {name: window_s, in: query, schema: {type: number, minimum: 8, default: 10}}
+        - {name: position_s, in: query, schema: {type: number}}
+        - {name: max_rate_bps, in: query, schema: {type: integer}}
+        - {name: max_wait_s, in: query, schema: {type: number}}
+        - {name: viewer, in: query, schema: {type: string}}
+        - {name: token, in: query, schema: {type: string}}
+      responses:
+        "200":
+          description: The MPD of an admitted stream
+          content: {application/dash+xml: {}}
         default: {$ref: "#/components/responses/Problem"}
   /v1/regions:
     get:
@@ -574,7 +593,7 @@ components:
               state: {$ref: "#/components/schemas/State"}
               wait_s: {type: number}
               media_url: {type: string}
-              manifest_url: {type: string, description: Only with the format hls}
+              manifest_url: {type: string, description: Only with the formats hls and dash}
               heartbeat_url:
                 type: string
                 description: On the stream's relay. A POST to it keeps the stream; it gives no media.

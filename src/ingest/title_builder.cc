@@ -159,6 +159,12 @@ Result<BuiltSubtitles> BuildMediaTitle(const IngestJob& job, const TitleBuildOpt
   transcoded.expected.skipped_duration = prepared.skipped_duration;
   WL_RETURN_IF_ERROR(CompareWithSource(ladder, transcoded.expected));
   WL_RETURN_IF_ERROR(CheckSeeking(ladder, output_directory));
+  for (const size_t index : ladder.changing_audio_indexes) {
+    observer.report_warning(
+        fmt::format("audio track {} changes its channels or sample rate, so the title cannot play "
+                    "as DASH, and HLS needs container=ts; an ingest without --ladder avoids that",
+                    index));
+  }
 
   TitleMetadata metadata = MakeMetadata(job);
   metadata.subtitle_languages = prepared.subtitles.languages;

@@ -8,6 +8,7 @@
 #include "base/file.h"
 #include "ingest/h264_access_unit.h"
 #include "ingest/ts_writer.h"
+#include "media/cmaf/codec_headers.h"
 #include "media/title_files.h"
 #include "media/trace.h"
 #include "media/ts_frame_parser.h"
@@ -103,6 +104,7 @@ class LadderPackager {
       outputs_.push_back({std::move(file), TsWriter(index, multiplex.audio_languages)});
     }
     audio_times_.resize(audio_readers_.size());
+    audio_formats_.resize(audio_readers_.size());
     corrector_ = DecodeTimeCorrector(multiplex.starts_with_still);
     last_frame_duration_ = multiplex.last_frame_duration;
     const TsTicks first_pts = inputs_[multiplex.reference_rendition].reader.packet()->pts;
@@ -176,6 +178,7 @@ class LadderPackager {
       PesReader& reader = audio_readers_[track_index];
       while (reader.packet() && reader.packet()->pts < next_frame.dts) {
         audio_times_[track_index].push_back(duration_cast<Duration>(reader.packet()->pts));
+        RecordAudioFormats(track_index, *reader.packet());
         for (RenditionOutput& output : outputs_)
           output.writer.WriteAudio(track_index, *reader.packet());
         WL_RETURN_IF_ERROR(reader.Advance());
@@ -185,11 +188,21 @@ class LadderPackager {
     return {};
   }
 
+  void RecordAudioFormats(size_t track_index, const PesPacket& packet) {
+    std::string_view bytes(reinterpret_cast<const char*>(packet.payload.data()),
+                           packet.payload.size());
+    while (const std::optional<AdtsFrame> frame = TakeAdtsFrame(bytes)) {
+      const auto previous = std::exchange(audio_formats_[track_index], frame->format);
+      if (previous && previous != frame->format) changing_audio_indexes_.insert(track_index);
+    }
+  }
+
   Result<PackagedLadder> FinishLadder() {
     const Duration presented_duration = ComputePresentedDuration();
     PackagedLadder ladder{.content_hash = content_hash_,
                           .video_times = std::move(video_times_),
-                          .audio_times = std::move(audio_times_)};
+                          .audio_times = std::move(audio_times_),
+                          .changing_audio_indexes = std::move(changing_audio_indexes_)};
     for (RenditionOutput& output : outputs_) {
       output.AddToIndex(output.parser.Finish().value());
       output.index.duration = ExtrapolateDuration(output.index.decode_times);
@@ -214,6 +227,8 @@ class LadderPackager {
   std::vector<RenditionOutput> outputs_;
   std::vector<Duration> video_times_;
   std::vector<std::vector<Duration>> audio_times_;
+  std::vector<std::optional<AacFormat>> audio_formats_;
+  std::set<size_t> changing_audio_indexes_;
   DecodeTimeCorrector corrector_{false};
   Duration last_frame_duration_{};
   size_t frame_count_ = 0;

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <filesystem>
+#include <set>
 #include <string>
 #include <vector>
 
@@ -27,6 +28,8 @@ struct PackagedLadder {
   // Presentation times: of the video frames, and of each audio track's PES packets.
   std::vector<Duration> video_times;
   std::vector<std::vector<Duration>> audio_times;
+  // The tracks whose AAC changes its profile, sample rate or channels.
+  std::set<size_t> changing_audio_indexes;
 };
 
 // Writes one file for each rendition to `output_directory`. The files have the same decode times,

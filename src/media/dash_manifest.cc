@@ -17,7 +17,8 @@ constexpr std::string_view kProfiles =
 
 // Turns on CMCD in dash.js and Shaka Player. A relay finds skips in it; see docs/hls.md.
 constexpr std::string_view kServiceDescription =
-    R"(<ServiceDescription id="0"><ClientDataReporting>)"
+    R"(<ServiceDescription id="0"><ClientDataReporting )"
+    R"(schemeIdUri="urn:mpeg:dash:cta-5004:2023">)"
     R"(<CMCDParameters schemeIdUri="urn:mpeg:dash:cta-5004:2023" version="1" mode="query" )"
     R"(includeInRequests="segment" keys="bl bs d su"/></ClientDataReporting></ServiceDescription>)"
     "\n";
