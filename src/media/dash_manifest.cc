@@ -146,7 +146,7 @@ std::string FormatSubtitleSet(const CmafPresentation& presentation, uint32_t ind
 }  // namespace
 
 std::string FormatDashManifest(const CmafPresentation& presentation,
-                               std::span<const std::string> base_urls) {
+                               std::span<const std::string> base_urls, bool lists_last_first) {
   std::string text = fmt::format(
       R"(<?xml version="1.0" encoding="UTF-8"?>)"
       "\n"
@@ -156,7 +156,8 @@ std::string FormatDashManifest(const CmafPresentation& presentation,
       "\n",
       kProfiles, ToSeconds(presentation.ladder[0].duration()),
       FindTargetDuration(presentation.ladder).count());
-  for (size_t index = 0; index < base_urls.size(); ++index) {
+  for (size_t position = 0; position < base_urls.size(); ++position) {
+    const size_t index = lists_last_first ? base_urls.size() - 1 - position : position;
     text += fmt::format(R"(<BaseURL serviceLocation="{0}" dvb:priority="{0}" dvb:weight="1">{1})"
                         "</BaseURL>\n",
                         index + 1, EscapeXml(base_urls[index]));

@@ -15,7 +15,7 @@ const libraries = {
     start() {
       const hls = window.hls = new Hls();
       hls.on(Hls.Events.ERROR, (_, error) => record.errors.push([error.details, error.fatal]));
-      hls.on(Hls.Events.FRAG_LOADED, (_, {frag, networkDetails}) => recordSegment(
+      hls.on(Hls.Events.FRAG_LOADED, (_, {frag, networkDetails}) => frag.type === "main" && recordSegment(
         frag.url, networkDetails.getResponseHeader("Wavelength-Relay"),
         (performance.timeOrigin + frag.stats.loading.first) / 1000));
       hls.loadSource(url);

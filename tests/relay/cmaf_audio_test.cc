@@ -93,5 +93,16 @@ TEST(AudioRouteTest, AudioFollowsItsVideoAndDoesNotMoveIt) {
   EXPECT_EQ(route_audio(8), 'a');
 }
 
+TEST(AudioRouteTest, ARequestThatAnotherRelayHasRedirectedRepairsTheRoute) {
+  SegmentRouter<int, char> router;
+  const Instant now{1s};
+  router.SetRoute(1, 5, 'a', now);
+  router.RepairRoute(1, 4, 'b', now);
+  EXPECT_EQ(router.RouteRequest(1, 6, now), 'a');
+  router.RepairRoute(1, 6, 'b', now);
+  EXPECT_EQ(router.RouteRequest(1, 7, now), 'b');
+  EXPECT_EQ(router.RouteAudioRequest(1, 0, 7, /*max_distance=*/2).route, 'b');
+}
+
 }  // namespace
 }  // namespace wavelength

@@ -61,6 +61,17 @@ class SegmentRouter {
     return entry == entries_.end() ? nullptr : &entry->second.player;
   }
 
+  // A request for `segment_index` has arrived through `route`. If this router has given that
+  // request another route, that has failed, and the player has repeated the request on another
+  // relay.
+  void RepairRoute(const Key& stream, uint32_t segment_index, Route route, Instant now) {
+    const auto entry = entries_.find(stream);
+    if (entry != entries_.end() && entry->second.segment_index == segment_index &&
+        entry->second.route && entry->second.route != route) {
+      SetRoute(stream, segment_index, std::move(route), now);
+    }
+  }
+
   struct AudioRoute {
     std::optional<Route> route;
     bool is_ahead = false;  // Without a route: a later video request may provide one.

@@ -211,7 +211,10 @@ Task<HttpResponse> RelayServer::ServeSegment(ServerRequest& request, const Media
     co_return co_await segment_redirector_->ForwardReturnedRequest(request, *name, GetSigner());
   }
   std::optional<CmafVideoBody::Options> cmaf;
-  if (name->cmaf_prefix) cmaf = {audio_store_, session_key, name->cmaf_prefix->time_offset};
+  if (name->cmaf_prefix) {
+    cmaf = {audio_store_, session_key, name->cmaf_prefix->time_offset};
+    segment_redirector_->RepairRoute(request, *name, node_->link().hello().url());
+  }
   const auto loan = std::make_shared<SocketLoan>();
   loan->awaits_next_request = true;
   ServeMedia(request,

@@ -161,6 +161,22 @@ Task<std::optional<std::string>> SegmentRedirector::WaitForAudioRoute(const std:
   }
 }
 
+void SegmentRedirector::RepairRoute(ServerRequest& request, const SegmentName& name,
+                                    std::string_view own_url) {
+  // The return URL ends with "/ID/cmaf/", and that ID is the credential of the stream.
+  const std::string return_url =
+      FindQueryParameter(request.target, kReturnUrlParameter).value_or("");
+  const size_t id_end = return_url.rfind("/cmaf/");
+  if (id_end == std::string::npos) return;
+  const size_t id_begin = return_url.rfind('/', id_end - 1) + 1;
+  request.path_parameters = {return_url.substr(id_begin, id_end - id_begin)};
+  const std::string route_key = MakeRouteKey(request);
+  std::string media_url =
+      fmt::format("{}{}", own_url, request.target.substr(0, request.target.rfind('&')));
+  const std::lock_guard lock(mutex_);
+  router_.RepairRoute(route_key, name.index, std::move(media_url), ReadClock());
+}
+
 Task<HttpResponse> SegmentRedirector::ForwardAudioRequest(ServerRequest& request) {
   ++forwarded_audio_count_;
   return AskLeader(CallClass::kCatalog, request);

@@ -35,6 +35,10 @@ class SegmentRedirector {
   Task<HttpResponse> ForwardReturnedRequest(ServerRequest& request, const SegmentName& name,
                                             Signer signer);
 
+  // For a video request that this relay, whose URL is `own_url`, has received with a media token.
+  // After a failover, Shaka Player asks the first relay of its MPD again, which now serves it.
+  void RepairRoute(ServerRequest& request, const SegmentName& name, std::string_view own_url);
+
   // The audio segments that have come from the leader.
   int64_t forwarded_audio_count() const { return forwarded_audio_count_; }
 

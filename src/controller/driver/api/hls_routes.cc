@@ -220,8 +220,13 @@ class HlsRoutes {
       std::string url = FormatDirectoryUrl(relay_url, stream.reply.public_id, /*is_cmaf=*/true);
       if (std::ranges::count(base_urls, url) == 0) base_urls.push_back(std::move(url));
     }
+    // Shaka Player ignores priorities, and tries only the first two URLs, once each. The second
+    // must therefore outlive the stream's relay.
+    const bool lists_last_first =
+        base_urls.size() == 2 && stream.relay_urls.back() == stream.reply.stream.relay_url;
     co_return MakeTextResponse(
-        kDashContentType, FormatDashManifest(MakePresentation(*stream.placed, tracks), base_urls));
+        kDashContentType,
+        FormatDashManifest(MakePresentation(*stream.placed, tracks), base_urls, lists_last_first));
   }
 
   Task<Result<HttpResponse>> MakeTrackFile(const ServerRequest& request,
