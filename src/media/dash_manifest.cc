@@ -40,6 +40,20 @@ std::string FormatFrameRate(double rate) {
   return fmt::format("{:.0f}/1001", std::max(rate * 1001, 1.0));
 }
 
+// Later than the end of every track. dash.js otherwise stops the playback itself, 0.5 s before its
+// end, and the video element never ends.
+Duration FindPresentationDuration(const CmafPresentation& presentation) {
+  const CmafTracks& tracks = presentation.tracks;
+  Duration duration = presentation.ladder[0].duration();
+  for (const CmafTracks::Audio& audio : tracks.audio) {
+    const TsTicks end_time = audio.last_frame_time + tracks.time_offset -
+                             tracks.first_picture_time +
+                             TsTicks(1s) * kAacFrameSampleCount / audio.format.GetSampleRate();
+    duration = std::max(duration, std::chrono::ceil<Duration>(end_time));
+  }
+  return duration + 1ms;
+}
+
 // Video segments start at their keyframe's picture, and audio segments at its decode time.
 std::string FormatSegmentTemplate(const CmafPresentation& presentation, CmafTrackName track) {
   const CmafTracks& tracks = presentation.tracks;
@@ -154,7 +168,7 @@ std::string FormatDashManifest(const CmafPresentation& presentation,
       R"(profiles="{}" type="static" mediaPresentationDuration="PT{:.6f}S" minBufferTime="PT2S" )"
       R"(maxSegmentDuration="PT{}S">)"
       "\n",
-      kProfiles, ToSeconds(presentation.ladder[0].duration()),
+      kProfiles, ToSeconds(FindPresentationDuration(presentation)),
       FindTargetDuration(presentation.ladder).count());
   for (size_t position = 0; position < base_urls.size(); ++position) {
     const size_t index = lists_last_first ? base_urls.size() - 1 - position : position;

@@ -166,7 +166,9 @@ def test_library_plays_through_a_drop_a_relay_kill_and_a_seek(
     if library == "hls.js":  # The others request nothing while their smaller buffers are full.
         assert segment["first_byte_time"] - kill_time < 3
     browser.wait_for_video_time(2 * segment["index"] + 3)
-    browser.execute_script("document.querySelector('video').currentTime = 65")
+    # Shaka Player can wait twice after a seek into a segment; see docs/cmaf.md.
+    target_s = 64 if library == "shaka" else 65
+    browser.execute_script(f"document.querySelector('video').currentTime = {target_s}")
     wait_until(lambda: browser.read_video("ended"))
 
     record = read_record(browser)
