@@ -15,14 +15,6 @@ constexpr std::string_view kProfiles =
     "urn:mpeg:dash:profile:isoff-live:2011,urn:dvb:dash:profile:dvb-dash:2014,"
     "urn:dvb:dash:profile:dvb-dash:isoff-ext-live:2014";
 
-// Turns on CMCD in dash.js and Shaka Player. A relay finds skips in it; see docs/hls.md.
-constexpr std::string_view kServiceDescription =
-    R"(<ServiceDescription id="0"><ClientDataReporting )"
-    R"(schemeIdUri="urn:mpeg:dash:cta-5004:2023">)"
-    R"(<CMCDParameters schemeIdUri="urn:mpeg:dash:cta-5004:2023" version="1" mode="query" )"
-    R"(includeInRequests="segment" keys="bl bs d su"/></ClientDataReporting></ServiceDescription>)"
-    "\n";
-
 std::string EscapeXml(std::string_view text) {
   std::string escaped;
   for (const char character : text) {
@@ -176,7 +168,6 @@ std::string FormatDashManifest(const CmafPresentation& presentation,
                         "</BaseURL>\n",
                         index + 1, EscapeXml(base_urls[index]));
   }
-  text += kServiceDescription;
   text += "<Period id=\"0\" start=\"PT0S\">\n" + FormatVideoSet(presentation);
   for (uint32_t index = 0; index < presentation.audio_labels.size(); ++index) {
     text += FormatAudioSet(presentation, index);
