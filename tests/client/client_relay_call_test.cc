@@ -88,7 +88,8 @@ TEST(OrderServersTest, UsesAFallbackRelayOnlyAfterAFailureOrWithoutOwnRelays) {
   EXPECT_THAT(OrderServers(directory, {}, random), testing::Not(testing::Contains(fallback)));
   route.is_stream_relay_suspect = true;
   EXPECT_THAT(OrderServers(directory, route, random),
-              ElementsAre(backup, fallback, CallServer(), relay));
+              ElementsAre(backup, fallback, CallServer(),
+                          testing::AnyOf(CallServer{urls.own[2]}, CallServer{urls.own[3]}), relay));
   urls.own.clear();
   directory.relays = std::make_shared<const RelayUrls>(urls);
   EXPECT_THAT(OrderServers(directory, {}, random), ElementsAre(fallback, CallServer()));
@@ -101,6 +102,15 @@ TEST_F(ClientRelayCallTest, AFailoverCallsAControllerPromptlyIfItReachesNoRelay)
   const Instant failure_time = now;
   while (GetLastAttempt().server.is_relay()) AdvanceToNextCall();
   EXPECT_EQ(now - failure_time, 2 * 150ms);
+}
+
+TEST_F(ClientRelayCallTest, AFailoverReachesTheSecondControllerPromptlyIfAllOthersAreSilent) {
+  StartRelayPlayback();
+  has_reached_relay = false;
+  core.HandleMediaFailure(MediaFailure::kConnectionLost, now);
+  const Instant failure_time = now;
+  while (GetLastAttempt().server != CallServer{.controller_index = 1}) AdvanceToNextCall();
+  EXPECT_EQ(now - failure_time, 4 * 150ms);
 }
 
 TEST_F(ClientRelayCallTest, AFailoverHedgesAtOnceIfTheBackupHasIgnoredTheSilenceQuery) {

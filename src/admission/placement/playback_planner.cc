@@ -274,8 +274,9 @@ PlanResult PlaybackPlanner::PlanFailover(const PlannedStream& stream, PlaybackPo
   Situation leaving_facts = facts | kFailover | AssessLag(stream, position, ledger_.now());
   if (!may_stay) leaving_facts |= kHasFloor;
   if (may_stay && !is_reported) leaving_facts |= kKeepsRendition;
-  const bool is_protected =
-      (has_backup || !may_stay) && former.send && ledger_.now() >= former.GetStartupEndTime();
+  // A startup as short as a failover's may be that of the stream's last failover.
+  const bool is_protected = (has_backup || !may_stay) && former.send &&
+                            ledger_.now() + ComputeMaxStall(stream) >= former.GetStartupEndTime();
   OptionSearch search(ledger_, streams_.cache(), placer_, stream, position);
   const Region& region = GetPresentRegion(ledger_.topology(), stream);
   if (!may_stay && former.send && full_regions_.TakeShortcut(region, ledger_.now())) {

@@ -7,6 +7,8 @@ namespace wavelength {
 namespace {
 
 constexpr size_t kMaxPendingAttemptCount = 3;
+// Three relays and two controllers, so that a failover outlasts the failure of any four of them.
+constexpr size_t kMaxPendingFailoverAttemptCount = 5;
 // A relay sheds a call that has waited this long in its queue, so an overloaded relay answers
 // before any hedge but the first of a call is due.
 constexpr Duration kMaxRelayQueueTime = 1s;
@@ -86,12 +88,13 @@ std::optional<CallServer> CallRetrier::ChooseServer() {
 void CallRetrier::ScheduleHedge(Instant now) {
   // A hedge of a shed call would add a handshake and a second request to the overload.
   if (retry_server_ && IsSheddingReason(last_refusal_->reason)) return;
-  if (pending_attempts_.size() >= std::min(servers_.size(), kMaxPendingAttemptCount)) return;
-  is_next_attempt_hedge_ = true;
   const bool is_at_relay = pending_attempts_.back().server.is_relay();
   // A failover cannot wait for the queues of relays that may have failed with the stream's own.
-  const bool is_failover =
-      is_at_relay && kind_ == StreamCallKind::kLocate && route_.is_stream_relay_suspect;
+  const bool is_failover = pending_attempts_.front().server.is_relay() &&
+                           kind_ == StreamCallKind::kLocate && route_.is_stream_relay_suspect;
+  const size_t max_count = is_failover ? kMaxPendingFailoverAttemptCount : kMaxPendingAttemptCount;
+  if (pending_attempts_.size() >= std::min(servers_.size(), max_count)) return;
+  is_next_attempt_hedge_ = true;
   is_next_hedge_early_ = has_hedged_ && is_failover;
   // No viewer waits for a stop, and the stops at the end of a premiere fill the relays' queues.
   const bool outlasts_queue =
