@@ -70,7 +70,7 @@ groups:
         labels: {severity: critical}
         annotations: {summary: "Reservations exceed the capacity of {{ $labels.resource }}"}
       - alert: WavelengthLinkDropped
-        expr: sum by (resource) (wavelength_problem_viewers{kind="link_dropped"})
+        expr: sum by (resource) (wavelength_problem_viewers{kind=~"link_dropped|disk_slowed"})
         labels: {severity: warning}
         annotations:
           summary: >-

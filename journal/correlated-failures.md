@@ -51,10 +51,6 @@ A second run, on a later build and with three threads waiting, took at most 1.8 
 ## Remaining steps
 
 1. Profile the leader during a mass failover, and repeat `bench` on idle cores. A forced failover first tries about ten options that cannot fit while every relay is full.
-2. Overlapping faults at different times still excuse every stall. A checker that computes the surviving capacity could judge them.
-3. A queue poll that meets a paused relay and a paused leader is answered 1.1 s late.
-4. The viewer page has no prompt hedges. It reaches a fallback relay only after its backup's health check fails.
-5. The full size has not run. `IsOverdueFailover` and the spare of an urgent change know only the last relay that failed.
-6. Origins' disks are no resource yet. A plan: the origin times its reads, reports a `limit` for the disk beside that of its egress, and the ledger
-   takes the lesser of the two under the disk's name, since both carry the same claims. Repair and the scrub subtract their rates from it. The estimator must not
-   blame a link for reads that wait for the disk.
+2. A queue poll that meets a paused relay and a paused leader is answered 1.1 s late.
+3. The viewer page has no prompt hedges. It reaches a fallback relay only after its backup's health check fails.
+4. The full size has not run. `IsOverdueFailover` and the spare of an urgent change know only the last relay that failed.

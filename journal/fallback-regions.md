@@ -25,7 +25,7 @@ A stream keeps its region, and only the search for a relay changes: each plan op
 | 1 | 20.8% | 68.6% | |
 | 2 | 4.96% | 86.6% | 59.9% |
 
-With one fallback, the busy region can use only 20 of the 30 relays.
+A later build, with disks, had 4.8% and 86.7% with two fallbacks. With one fallback, the busy region can use only 20 of the 30 relays.
 
 Both relays of a region with 40 viewers fail, on `regional`. Nobody stalled or was downgraded.
 
@@ -33,6 +33,7 @@ Both relays of a region with 40 viewers fail, on `regional`. Nobody stalled or w
 |---|---|
 | `simulate`, killed | 0.41 s |
 | `simulate`, power loss, before the client's last rules | 1.73 s |
+| `simulate`, power loss, after them | 1.50 s |
 | `bench`, power loss | 1.56 s |
 
 ## Remaining steps

@@ -19,11 +19,12 @@ using SharedLinkIndex =
     uint16_t;  // Dense and assigned by the controller. No reservation names one.
 inline constexpr NodeIndex kNoNode = UINT32_MAX;
 
-enum class ResourceKind : uint8_t { kEgress, kIngress, kBuffer, kSharedLink };
+// The ledger has no resource of kind kDisk: an origin's kEgress has the lesser capacity of the two.
+enum class ResourceKind : uint8_t { kEgress, kIngress, kBuffer, kSharedLink, kDisk };
 
 // As in "relay-3/egress". `kind` is not kSharedLink.
 inline std::string FormatResourceName(const std::string& node_name, ResourceKind kind) {
-  constexpr std::array kSuffixes{"/egress", "/ingress", "/buffer"};
+  constexpr std::array kSuffixes{"/egress", "/ingress", "/buffer", "", "/disk"};
   return node_name + kSuffixes[static_cast<size_t>(kind)];
 }
 
@@ -75,7 +76,8 @@ struct NodeDescription {
   bool is_removed = false;  // It has left the shard, so no stream needs it as a backup.
   // By this time it is down if it has failed. If it is still unreachable, its peers hear it.
   LedgerTime max_down_time = LedgerTime::max();
-  std::string failure_domain;  // Empty if the node shares a failure with no other.
+  std::string failure_domain;       // Empty if the node shares a failure with no other.
+  bool is_limited_by_disk = false;  // `egress` has the limit of the origin's disk, and so its name.
 };
 
 // A link that carries everything that any of `relays` fetches from any of `origins`.

@@ -625,7 +625,10 @@ void Planner::RestoreStream(StreamId id, std::shared_ptr<const PlacedTitle> titl
 std::string Planner::FormatResource(ResourceId resource) const {
   Components& state = *components_;
   if (resource.is_shared_link()) return state.ledger.GetResource(resource).scope->description.name;
-  return FormatResourceName(state.ledger.topology().GetName(resource.node), resource.kind);
+  const Topology& topology = state.ledger.topology();
+  return FormatResourceName(topology.GetName(resource.node), topology.IsLimitedByDisk(resource.node)
+                                                                 ? ResourceKind::kDisk
+                                                                 : resource.kind);
 }
 
 Rate Planner::GetDemand(ResourceId link, LedgerTime now) {

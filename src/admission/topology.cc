@@ -15,6 +15,7 @@ void Topology::SetNode(NodeIndex index, const NodeDescription& description) {
   node.name = description.name;
   node.site = description.site;
   node.is_removed = description.is_removed;
+  node.is_limited_by_disk = description.is_limited_by_disk;
   node.max_down_time = description.max_down_time;
   // No configured domain contains a slash.
   const std::string domain =

@@ -81,6 +81,9 @@ class Topology {
     const bool is_described = node < nodes_.size() && nodes_[node].domain_representative != kNoNode;
     return is_described ? nodes_[node].domain_representative : node;
   }
+  bool IsLimitedByDisk(NodeIndex node) const {
+    return node < nodes_.size() && nodes_[node].is_limited_by_disk;
+  }
   std::string GetName(NodeIndex node) const {
     return node < nodes_.size() ? nodes_[node].name : "";
   }
@@ -98,6 +101,7 @@ class Topology {
     std::string site;
     Region* region = nullptr;  // Of a relay.
     bool is_removed = false;
+    bool is_limited_by_disk = false;
     LedgerTime max_down_time{};
     size_t domain_index = 0;
     NodeIndex domain_representative = kNoNode;

@@ -118,9 +118,15 @@ struct DataNodeConfig : NodeConfig {
   int worker_count = 1;
 };
 
+// The environment variable that names a file with the rate of an origin's emulated disk: an int64_t
+// of bits per second, which is 0 for no emulation.
+inline constexpr const char* kEmulatedDiskVariable = "WAVELENGTH_EMULATED_DISK";
+
 struct OriginConfig : DataNodeConfig {
   uint16_t data_port = 0;        // Range reads from relays.
   std::string site = "default";  // Its data center.
+  // The initial read rate of its disk in a scenario. No file has it, so no node knows it.
+  std::optional<Rate> emulated_disk_rate;
 };
 
 struct RelayConfig : DataNodeConfig {

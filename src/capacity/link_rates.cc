@@ -25,6 +25,14 @@ pb::LinkCapacity MakeLinkCapacity(Rate measured, Rate limit, Rate nominal) {
   return capacity;
 }
 
+pb::LinkCapacity ComputeSendingCapacity(const pb::NodeCapacity& capacity) {
+  pb::LinkCapacity link = capacity.egress();
+  if (!capacity.has_disk()) return link;
+  link.set_measured_bps(std::min(link.measured_bps(), capacity.disk().measured_bps()));
+  link.set_limit_bps(std::min(link.limit_bps(), capacity.disk().limit_bps()));
+  return link;
+}
+
 pb::NodeCapacity MakeConfiguredCapacity(Rate egress_wire_rate, Rate ingress_wire_rate) {
   const Rate egress = ConvertWireRateToGoodput(egress_wire_rate);
   const Rate ingress = ConvertWireRateToGoodput(ingress_wire_rate);

@@ -24,6 +24,14 @@ inline Rate AddSlack(Rate usable_rate) { return usable_rate.ScaleBy(1 / kUsableG
 // The capacity of a node that does not measure. `ingress_wire_rate` is 0 for an origin.
 pb::NodeCapacity MakeConfiguredCapacity(Rate egress_wire_rate, Rate ingress_wire_rate);
 
+// Whether an origin's disk has a lower limit than its egress.
+inline bool IsLimitedByDisk(const pb::NodeCapacity& capacity) {
+  return capacity.has_disk() && capacity.disk().limit_bps() < capacity.egress().limit_bps();
+}
+
+// The node's egress with no rate above that of its disk. The ledger has one resource for both.
+pb::LinkCapacity ComputeSendingCapacity(const pb::NodeCapacity& capacity);
+
 // After a deep drop, a link's queue holds so much time that padding alone delays and drops media,
 // and the acknowledgements of the opposite direction.
 inline bool IsDeepDrop(Rate limit, Rate nominal) {

@@ -58,6 +58,9 @@ AuditedState ExtractState(const pb::StreamRecord& record, Duration time,
   }
   state.floor = Rate(reservation.send_floor_bps());
   state.is_segmented = reservation.request().segment_window_us() > 0;
+  state.max_floor = Rate(std::max(
+      {reservation.send_floor_bps(), reservation.fetch_floor_bps(), reservation.max_floor_bps()}));
+  state.region = reservation.request().region();
   state.is_cached = reservation.cache_fill_id() != 0;
   const auto title = titles.find(reservation.request().title_version());
   if (title != titles.end()) state.title = title->second;

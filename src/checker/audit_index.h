@@ -24,6 +24,8 @@ struct AuditedState {
   std::optional<uint32_t> last_rendition;
   Rate mean_rate;  // Of the last rendition, or 0 unless the stream is admitted.
   Rate floor;
+  Rate max_floor;  // On either hop, and in any scene.
+  std::string_view region;
   bool is_cached = false;
   bool is_segmented = false;
   bool is_replaced = false;  // It ends the stream for another play of its viewer.

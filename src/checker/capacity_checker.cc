@@ -20,6 +20,15 @@ std::map<std::string, LinkChecker> CreateLinkCheckers(const History& history,
   add_links(history.cluster.origins, "egress", &OriginConfig::egress);
   add_links(history.cluster.relays, "ingress", &RelayConfig::ingress);
   add_links(history.cluster.relays, "egress", &RelayConfig::egress);
+  for (const OriginConfig& origin : history.cluster.origins) {
+    const std::string name = origin.name + "/disk";
+    if (!origin.emulated_disk_rate &&
+        std::ranges::count(history.shaper_changes, name, &ShaperChange::link) == 0) {
+      continue;
+    }
+    links.try_emplace(name, name, GetDiskWireRate(origin), history, report);
+    if (&origin == &history.cluster.origins.front()) report.link_rates.try_emplace(name);
+  }
   for (const SharedLink& link : history.cluster.declared_links) {
     links.try_emplace(link.name, link.name, link.rate.value(), history, report);
     report.link_rates.try_emplace(link.name);
@@ -66,8 +75,11 @@ void CheckCapacity(const History& history, HistoryReport& report) {
   for (const auto& [time, ledger] : batches) {
     change_shapers_until(time);
     for (const auto& [resource, resource_change] : ledger->ApplyNextBatch()) {
-      const auto link = links.find(resource->name);
-      if (link != links.end()) link->second.UpdateShard(*ledger, *resource, resource_change, time);
+      for (const std::string* name : {&resource->name, &resource->disk_name}) {
+        const auto link = links.find(*name);
+        if (link != links.end())
+          link->second.UpdateShard(*ledger, *resource, resource_change, time);
+      }
     }
     end_time = std::max(end_time, time);
   }

@@ -28,7 +28,7 @@ struct NodeFailure {
 };
 
 struct ShaperChange {
-  std::string link;  // Such as "origin-1/egress", or the name of a shared link.
+  std::string link;  // Such as "origin-1/egress" or "origin-1/disk", or the name of a shared link.
   Duration time{};
   Rate wire_rate;  // With byte_scale applied.
 };
@@ -53,6 +53,12 @@ struct History {
   // While a running relay was cut off from a controller, which then cannot see its viewers leave.
   // They do not overlap.
   std::vector<ValueInterval<Duration>> relay_partitions;
+  // While a node was cut off from the controllers, or a controller from the relays or the origins.
+  std::vector<NodeFailure> controller_partitions;
+  // SurvivingCapacity then judges the stalls. It needs origins_by_title, and at most 12 origins.
+  bool has_overlapping_faults = false;
+  Duration failover_delay{};  // What a store or nodes that are always slow add to each failover.
+  std::unordered_map<const Title*, std::vector<std::string>> origins_by_title;
   // A record may seem this much later than a viewer's event that it preceded.
   Duration clock_tolerance = kLocalClockTolerance;
   // For how long a viewer's program may have been stopped while its kernel held media.
@@ -69,5 +75,12 @@ inline TitlesByVersion IndexTitles(const History& history) {
 
 // The TCP payload that a link carries in 1,500-byte packets.
 inline Rate ToGoodput(Rate wire_rate) { return wire_rate.ScaleBy(1448.0 / 1514); }
+// The checker treats a disk as the link that has its read rate as goodput.
+inline Rate ToWireRate(Rate goodput) { return goodput.ScaleBy(1514.0 / 1448); }
+
+// A disk without a rate constrains no more than the origin's egress.
+inline Rate GetDiskWireRate(const OriginConfig& origin) {
+  return origin.emulated_disk_rate ? ToWireRate(*origin.emulated_disk_rate) : origin.egress;
+}
 
 }  // namespace wavelength

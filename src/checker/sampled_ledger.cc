@@ -141,9 +141,12 @@ void SampledLedger::ApplyNodeRecord(const pb::NodeRecord& record) {
     changes_.try_emplace(&resource);
   };
   const pb::NodeCapacity& capacity = record.capacity();
-  set_capacity(node.egress, "egress", capacity.egress().measured_bps(),
-               capacity.egress().limit_bps());
+  const pb::LinkCapacity& disk = capacity.has_disk() ? capacity.disk() : capacity.egress();
+  set_capacity(node.egress, "egress",
+               std::min(capacity.egress().measured_bps(), disk.measured_bps()),
+               std::min(capacity.egress().limit_bps(), disk.limit_bps()));
   if (record.hello().role() != pb::ROLE_RELAY) {
+    node.egress.disk_name = node.name + "/disk";
     if (ExceedsLimit(node.egress))
       DetectExcess(ListLinkMembers(cluster_, SharedLink{.origins = {node.name}}));
     return;
@@ -208,7 +211,8 @@ void SampledLedger::DetectExcess(const LinkMembers& paths) {
 bool SampledLedger::RelievesLink(const pb::StreamRecord& record, const Resource& link) const {
   if (record.cause() != pb::CAUSE_CAPACITY_DROP) return false;
   if (std::ranges::count(shared_links_, link.name, &Resource::name) == 0) {
-    return record.resource() == link.name;
+    return record.resource() == link.name ||
+           (!link.disk_name.empty() && record.resource() == link.disk_name);
   }
   return std::ranges::none_of(cluster_.relays, [&](const RelayConfig& relay) {
     return record.resource() == relay.name + "/egress";

@@ -28,6 +28,8 @@ class SampledLedger {
 
   struct Resource {
     std::string name;
+    // Of an origin's egress: its disk, which has the same load. The capacity is the lesser one.
+    std::string disk_name;
     bool has_logged_capacity = false;  // Not for a link of which the cluster does not know.
     int64_t measured = 0;              // As the node reported them, for all shards together.
     int64_t limit = 0;

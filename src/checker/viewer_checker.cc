@@ -2,6 +2,7 @@
 
 #include <span>
 
+#include "checker/surviving_capacity.h"
 #include "protocol/timing.h"
 
 namespace wavelength {
@@ -10,9 +11,10 @@ namespace {
 // Follows the events of one play request.
 class PlayChecker {
  public:
-  PlayChecker(const History& history, const AuditIndex& audit, const ViewerEvent& first_event,
-              HistoryReport& report)
+  PlayChecker(const History& history, const AuditIndex& audit, const SurvivingCapacity* survivors,
+              const ViewerEvent& first_event, HistoryReport& report)
       : history_(history),
+        survivors_(survivors),
         report_(report),
         viewer_(first_event.viewer),
         stream_id_(first_event.stream_id) {
@@ -169,10 +171,16 @@ class PlayChecker {
       ++report_.failover_stall_count;
       return;
     }
+    std::optional<std::string> avoidable_part;
+    if (survivors_ != nullptr) {
+      avoidable_part = survivors_->FindAvoidablePart(states_, {stall->time, time});
+      if (!avoidable_part) return;
+    }
     AddViolation(ViolationKind::kStall, stall->time,
-                 fmt::format("on {} waited {:.3f} s for frame {}",
+                 fmt::format("on {} waited {:.3f} s for frame {}{}",
                              connection_ != nullptr ? connection_->detail : "no relay",
-                             ToSeconds(time - stall->time), stall->value));
+                             ToSeconds(time - stall->time), stall->value,
+                             avoidable_part ? ", " + *avoidable_part : ""));
   }
 
   // Returns a failure on the stream's path that excuses a stall during [start, end], or null.
@@ -283,6 +291,7 @@ class PlayChecker {
   }
 
   const History& history_;
+  const SurvivingCapacity* survivors_;  // Null unless faults overlap.
   HistoryReport& report_;
   int64_t viewer_;
   StreamId stream_id_;
@@ -302,8 +311,10 @@ class PlayChecker {
 
 void CheckViewers(const History& history, const AuditIndex& audit, HistoryReport& report) {
   const std::vector<ViewerEvent>& events = history.viewer_events;
+  std::optional<SurvivingCapacity> survivors;
+  if (history.has_overlapping_faults) survivors.emplace(history, audit);
   for (auto event = events.begin(); event != events.end();) {
-    PlayChecker checker(history, audit, *event, report);
+    PlayChecker checker(history, audit, survivors ? &*survivors : nullptr, *event, report);
     for (; event != events.end() && checker.OwnsEvent(*event); ++event) checker.CheckEvent(*event);
     checker.FinishPlay();
   }

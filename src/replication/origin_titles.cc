@@ -1,6 +1,7 @@
 #include "replication/origin_titles.h"
 
 #include "base/periodic_thread.h"
+#include "base/random.h"
 #include "replication/replica_reconciler.h"
 #include "replication/replica_scrubber.h"
 #include "replication/replica_server.h"
@@ -33,6 +34,14 @@ class ReplicatedOriginTitles final : public OriginTitles {
     return context_->directory.FindFile(version, name);
   }
 
+  std::shared_ptr<ReplicaFile> DrawMediaFile() const override {
+    return context_->directory.DrawMediaFile(DeriveSeed(0, ++draw_count_));
+  }
+
+  void SetRangeLoader(BackgroundReadGate::RangeLoader loader) override {
+    context_->directory.read_gate().SetLoader(std::move(loader));
+  }
+
   ReplicaStatistics GetStatistics() const override {
     const ReplicaDirectory& directory = context_->directory;
     ReplicaStatistics statistics{
@@ -57,6 +66,7 @@ class ReplicatedOriginTitles final : public OriginTitles {
  private:
   const std::unique_ptr<ReplicationContext> context_;
   std::unordered_map<uint64_t, std::shared_ptr<const Title>> generated_titles_;
+  mutable std::atomic<uint64_t> draw_count_ = 0;
   PublicationLog log_;
   ReplicaServer server_;
   ReplicaCopier copier_;

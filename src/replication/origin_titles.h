@@ -39,6 +39,11 @@ class OriginTitles {
   // finds damaged is repaired.
   virtual std::shared_ptr<ReplicaFile> FindFile(uint64_t version, std::string_view name) const = 0;
 
+  // A random media file, or null. Does no I/O.
+  virtual std::shared_ptr<ReplicaFile> DrawMediaFile() const = 0;
+  // See BackgroundReadGate.
+  virtual void SetRangeLoader(BackgroundReadGate::RangeLoader loader) = 0;
+
   virtual ReplicaStatistics GetStatistics() const = 0;
 
   // The egress limit less the controllers' demand, which paces the copies to other origins.

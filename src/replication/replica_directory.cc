@@ -7,6 +7,7 @@
 #include "base/number_text.h"
 #include "base/parallel_for.h"
 #include "base/quoted_text.h"
+#include "base/random.h"
 #include "replication/file_type.h"
 #include "replication/title_manifest.h"
 
@@ -81,6 +82,21 @@ std::vector<std::shared_ptr<const Replica>> ReplicaDirectory::ListReplicas() con
   replicas.reserve(entries_.size());
   for (const auto& [version, entry] : entries_) replicas.push_back(entry.replica);
   return replicas;
+}
+
+std::shared_ptr<ReplicaFile> ReplicaDirectory::DrawMediaFile(uint64_t random_bits) const {
+  Random random(random_bits);
+  const std::shared_lock lock(mutex_);
+  if (entries_.empty()) return nullptr;
+  size_t bucket = random.DrawIndex(entries_.bucket_count());
+  while (entries_.bucket_size(bucket) == 0) bucket = (bucket + 1) % entries_.bucket_count();
+  std::vector<std::shared_ptr<ReplicaFile>> files;
+  for (auto entry = entries_.begin(bucket); entry != entries_.end(bucket); ++entry) {
+    for (const auto& file : entry->second.replica->files) {
+      if (IsMediaFileName(file->expected().name()) && !file->is_damaged()) files.push_back(file);
+    }
+  }
+  return files.empty() ? nullptr : files[random.DrawIndex(files.size())];
 }
 
 fs::path ReplicaDirectory::GetPath(uint64_t version) const {

@@ -39,9 +39,12 @@ class ReplicaDirectory {
   std::shared_ptr<ReplicaFile> FindFile(uint64_t version, std::string_view name) const;
   ReplicaState GetState(const pb::TitleManifest& manifest) const;
   std::vector<std::shared_ptr<const Replica>> ListReplicas() const;
+  // The media file that `random_bits` select. Null if their version has none, or there is none.
+  std::shared_ptr<ReplicaFile> DrawMediaFile(uint64_t random_bits) const;
   std::filesystem::path GetPath(uint64_t version) const;
   // The titles of which a version was installed or found damaged since the previous call.
   std::set<std::string> TakeChangedTitleIds();
+  BackgroundReadGate& read_gate() { return read_gate_; }
   // Totals since the start.
   int64_t damaged_file_count() const { return damaged_file_count_; }
   int64_t repair_count() const { return repair_count_; }
@@ -83,6 +86,7 @@ class ReplicaDirectory {
   const std::filesystem::path incoming_path_;
   const bool is_durable_;
   FileDescriptor directory_lock_;
+  BackgroundReadGate read_gate_;
   std::atomic<int64_t> damaged_file_count_ = 0;
   std::atomic<int64_t> repair_count_ = 0;
   // Serializes changes of titles_path_. Locked before mutex_.

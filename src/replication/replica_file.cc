@@ -148,6 +148,8 @@ Result<BlockChecksums> ReplicaFile::DeriveBlockChecksums(int descriptor,
   std::error_code ignored;
   const fs::file_time_type modification_time = fs::last_write_time(path_, ignored);
   const fs::file_time_type change_time = ReadChangeTime(path_);
+  // The pacer loads each range, so the kernel must not read ahead of it.
+  if (pace_read) posix_fadvise(descriptor, 0, 0, POSIX_FADV_RANDOM);
   Result<BlockChecksums> checksums = VerifyFileContents(descriptor, expected_, pace_read);
   if (!checksums) {
     const Error& error = checksums.error();

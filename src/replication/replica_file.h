@@ -26,6 +26,7 @@ class VerifyingReader {
                   BlockChecksums checksums);
 
   Bytes size() const;
+  const ReplicaFile& file() const { return *file_; }
   int descriptor() const { return descriptor_.get(); }
 
   // The offset and the end of the blocks that a read of the range reads.
@@ -54,6 +55,7 @@ class ReplicaFile : public std::enable_shared_from_this<ReplicaFile> {
       std::function<void(const Error&)> on_damage = [](const Error&) {});
 
   const pb::TitleFile& expected() const { return expected_; }
+  const std::string& path() const { return path_; }
   bool is_damaged() const { return is_damaged_; }
   // Whether Open reads the whole file: release 0.1.1 stored media without block checksums.
   bool LacksBlockChecksums() const;
@@ -85,6 +87,27 @@ class ReplicaFile : public std::enable_shared_from_this<ReplicaFile> {
   std::atomic<std::filesystem::file_time_type> verified_change_time_;
   std::atomic<bool> is_damaged_ = false;
   std::atomic<bool> is_deriving_checksums_ = false;
+};
+
+// Lets the scrub and the copies read a disk only while no viewer waits for it. Thread-safe.
+class BackgroundReadGate {
+ public:
+  // Blocks until a range is in the page cache, or until that has failed.
+  using RangeLoader = std::function<void(const ReplicaFile&, Bytes offset, Bytes size)>;
+
+  // Call it at most once. Until then, LoadRange returns at once.
+  void SetLoader(RangeLoader loader) {
+    loader_ = std::move(loader);
+    has_loader_ = true;
+  }
+  // Call it before reading the range.
+  void LoadRange(const ReplicaFile& file, Bytes offset, Bytes size) const {
+    if (has_loader_) loader_(file, offset, size);
+  }
+
+ private:
+  RangeLoader loader_;
+  std::atomic<bool> has_loader_ = false;
 };
 
 }  // namespace wavelength

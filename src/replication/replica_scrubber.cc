@@ -16,6 +16,7 @@ constexpr Duration kMaxScrubDuration = 14 * 24h;
 constexpr Rate kMinScrubRate = 64_Mbps;
 // A small file costs a disk about as much as reading this many bytes.
 constexpr Bytes kMinReadCost = 128_KiB;
+constexpr Bytes kLoadSize = 2_MiB;
 
 }  // namespace
 
@@ -74,12 +75,19 @@ void ReplicaScrubber::VerifyFile(ReplicaFile& file, std::optional<Rate> rate,
                                  const std::stop_token& stop) {
   if (stop.stop_requested() || file.is_damaged()) return;
   Instant read_time = ReadClock();
+  Bytes offset;
+  Bytes loaded_offset;
   // The file reports its own damage, and the next pass repeats a read that failed otherwise.
   std::ignore = file.VerifyContents([&](Bytes size) -> Status {
     scrubbed_byte_count_ += size.count();
     if (rate) {
       std::this_thread::sleep_for(read_time + std::max(size, kMinReadCost) / *rate - ReadClock());
       read_time = ReadClock();
+    }
+    offset += size;
+    if (loaded_offset < offset + size) {
+      directory_.read_gate().LoadRange(file, offset, kLoadSize);
+      loaded_offset = offset + kLoadSize;
     }
     return CheckNotStopping(stop);
   });

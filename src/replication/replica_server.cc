@@ -142,7 +142,10 @@ Result<HttpResponse> ReplicaServer::SendBlock(const ServerRequest& request) {
   WL_ASSIGN_OR_RETURN(const auto requested_offset, FindIntegerParameter(request.target, "offset"));
   const Bytes offset = std::min(Bytes(requested_offset.value_or(0)), reader.size());
   Bytes size = std::min(reader.size() - offset, kMaxBlockSize);
-  if (IsMediaFileName(request.path_parameters[1])) size = PaceBlock(size);
+  if (IsMediaFileName(request.path_parameters[1])) {
+    size = PaceBlock(size);
+    directory_.read_gate().LoadRange(reader.file(), offset, size);
+  }
   const VerifiedRange range = reader.ReadIntactPrefix(offset, size);
   if (size > 0_B && range.bytes.empty())
     return MakeError(ErrorCode::kDataLoss, "the block is damaged");

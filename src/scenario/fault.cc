@@ -18,11 +18,13 @@ Result<FaultTarget> ParseLink(const ClusterConfig& cluster, std::string_view tex
   const bool is_relay = FindConfigEntry(cluster.relays, "relay", node).has_value();
   const bool is_origin = FindConfigEntry(cluster.origins, "origin", node).has_value();
   if (direction == "ingress" && is_relay) return FaultTarget{FaultTargetKind::kIngress, {node}};
+  if (direction == "disk" && is_origin) return FaultTarget{FaultTargetKind::kDisk, {node}};
   if (direction == "egress" && (is_relay || is_origin)) {
     return FaultTarget{FaultTargetKind::kEgress, {node}};
   }
   return MakeInvalidArgument(
-      "the cluster has no link \"{}\"; expected ORIGIN/egress, RELAY/ingress or RELAY/egress",
+      "the cluster has no link \"{}\"; expected ORIGIN/disk, ORIGIN/egress, RELAY/ingress or "
+      "RELAY/egress",
       text);
 }
 
@@ -75,7 +77,8 @@ Status ValidateFault(const ClusterConfig& cluster, const Fault& fault) {
   if (!target) return target.error().WithContext("target");
   const bool is_link =
       target->kind == FaultTargetKind::kEgress || target->kind == FaultTargetKind::kIngress ||
-      target->kind == FaultTargetKind::kSharedLink || target->kind == FaultTargetKind::kAccessLinks;
+      target->kind == FaultTargetKind::kDisk || target->kind == FaultTargetKind::kSharedLink ||
+      target->kind == FaultTargetKind::kAccessLinks;
   if (is_link != (fault.action == FaultAction::kSetCapacity)) {
     return MakeInvalidArgument("target = \"{}\": action {} needs {}", fault.target,
                                GetFaultActionName(fault.action),

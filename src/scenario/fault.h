@@ -37,7 +37,7 @@ struct Fault {
   FaultAction action = FaultAction::kKill;
   std::string target;  // See ParseFaultTarget.
 
-  std::optional<Rate> capacity;           // kSetCapacity: the wire rate, before byte_scale.
+  std::optional<Rate> capacity;           // kSetCapacity: the wire or read rate, before byte_scale.
   RestartDisk disk = RestartDisk::kKept;  // kRestart.
   // kIsolate: nodes, groups (see FindNodeGroup) or kViewersPeer. Empty for everything.
   std::vector<std::string> peers;
@@ -53,6 +53,7 @@ enum class FaultTargetKind {
   kNodes,
   kEgress,
   kIngress,
+  kDisk,
   kSharedLink,
   kAccessLinks,  // Each viewer's own.
   kControllerLeader,
@@ -69,8 +70,8 @@ struct FaultTarget {
 // "relays".
 Result<std::vector<std::string>> FindNodeGroup(const ClusterConfig& cluster, std::string_view name);
 
-// Accepts a node or group, "NODE/egress", "RELAY/ingress", the name of a declared link,
-// "viewers/access", "controller-leader:REGION" or "store-leader".
+// Accepts a node or group, "NODE/egress", "RELAY/ingress", "ORIGIN/disk", the name of a declared
+// link, "viewers/access", "controller-leader:REGION" or "store-leader".
 Result<FaultTarget> ParseFaultTarget(const ClusterConfig& cluster, std::string_view text);
 
 // Checks that the target and peers exist, and that the target suits the action.

@@ -46,6 +46,7 @@ void MapTopology(TomlMapper& table, ScenarioTopology& topology) {
                                   min_region_count));
   }
   table.MapOptional("origin_link", topology.origin_link, kLinkRateRange);
+  table.MapOptional("origin_disk", topology.origin_disk, kLinkRateRange);
   table.MapOptional("relay_ingress", topology.relay_ingress, kLinkRateRange);
   table.MapOptional("relay_egress", topology.relay_egress, kLinkRateRange);
   table.MapOptional("relay_buffer", topology.relay_buffer, {1024, 6e11});

@@ -36,6 +36,7 @@ struct ScenarioTopology {
   // A region falls back to this many of the following regions of its shard, cyclically.
   int fallback_region_count = 0;
   Rate origin_link = 1_Gbps;
+  std::optional<Rate> origin_disk;  // The read rate. Absent: unlimited.
   Rate relay_ingress = 1_Gbps;
   Rate relay_egress = 1_Gbps;
   Bytes relay_buffer = 1_GiB;

@@ -57,6 +57,7 @@ ClusterConfig DescribeScenarioCluster(const Scenario& scenario) {
   for (int index = 0; index < topology.origin_count; ++index) {
     OriginConfig& origin = cluster.origins.emplace_back();
     DescribeDataNode(fmt::format("origin-{}", index), topology.origin_link.ScaleBy(scale), origin);
+    if (topology.origin_disk) origin.emulated_disk_rate = topology.origin_disk->ScaleBy(scale);
     origin.failure_domain = origin.name;
     origin.site = fmt::format("site-{}", index * topology.site_count / topology.origin_count);
   }

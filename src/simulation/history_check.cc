@@ -23,14 +23,21 @@ bool SupportsTimeBounds(const NetworkProfile& network) {
          network.access_loss <= rural.access_loss;
 }
 
-// Time bounds assume one failure at a time, and P3 to P5 a network on which they are promised.
+// P3 to P5 assume CPU time and a network on which they are promised. Except for the bound of a
+// stall, time bounds also assume one failure at a time.
 std::vector<ViolationKind> ListExcusedKinds(const SimulationPlan& plan) {
   using enum ViolationKind;
-  if (plan.has_overlapping_faults)
-    return {kStall, kLateFailover, kLateRenegotiation, kLateQueueReply};
-  if (!SupportsTimeBounds(plan.scenario.network))
-    return {kStall, kLateFailover, kLateRenegotiation};
-  return {};
+  const bool has_slow_access =
+      std::ranges::count(plan.scenario.faults, kAccessLinksTarget, &Fault::target) > 0;
+  const bool bounds_stalls = SupportsTimeBounds(plan.scenario.network) &&
+                             plan.starvations.empty() &&
+                             !(plan.has_overlapping_faults && has_slow_access);
+  std::vector<ViolationKind> kinds;
+  if (!bounds_stalls) kinds.push_back(kStall);
+  if (!bounds_stalls || plan.has_overlapping_faults)
+    kinds.insert(kinds.end(), {kLateFailover, kLateRenegotiation});
+  if (plan.has_overlapping_faults) kinds.push_back(kLateQueueReply);
+  return kinds;
 }
 
 // The stated wait allows for one failed server, and a poll can meet both a relay and the leader.
@@ -199,6 +206,11 @@ HistoryReport CheckRecordedHistory(const SimulationPlan& plan, History history,
     // Simulated controllers get the true time as their Unix time.
     history.shard_logs[batch->shard()].push_back({Duration(batch->unix_time_us()), batch});
   }
+  history.has_overlapping_faults = plan.has_overlapping_faults;
+  // Its record can follow the batch in progress, and that of the changes which make room for it.
+  history.failover_delay = 3 * plan.model.store_latency + 2 * plan.model.node_answer_delay;
+  for (const auto& title : history.titles)
+    history.origins_by_title[title.get()] = world.titles.FindByVersion(title->version())->origins;
   if (!plan.has_overlapping_faults) {
     history.relay_partitions = ListFaultIntervals(plan.scenario, HidesViewersFromControllers);
   }
@@ -206,7 +218,7 @@ HistoryReport CheckRecordedHistory(const SimulationPlan& plan, History history,
   for (std::string& description : report.violations.ListDescriptions(ListExcusedKinds(plan))) {
     world.violations.push_back(std::move(description));
   }
-  if ((plan.checks_targets || plan.has_correlated_faults) &&
+  if ((plan.checks_targets || plan.has_correlated_faults) && !plan.has_overlapping_faults &&
       SupportsTimeBounds(plan.scenario.network) && report.suspended_count > 0) {
     world.ReportViolation(fmt::format("{} streams were suspended", report.suspended_count));
   }

@@ -1,6 +1,7 @@
 #include "simulation/random_plan.h"
 
 #include <algorithm>
+#include <map>
 
 #include "base/random.h"
 #include "catalog/title_generator.h"
@@ -33,6 +34,8 @@ class PlanGenerator {
     plan_.model.store_error_probability = profile == kNone ? 0 : ChooseOption({0.0, 0.02});
     plan_.has_overlapping_faults = profile == kOverlapping || profile == kStarvation;
     plan_.checks_targets = !plan_.has_overlapping_faults && !plan_.has_correlated_faults;
+    // A further group then fails before the last has returned, so too few nodes may survive.
+    if (profile == kCorrelated) plan_.has_overlapping_faults = scenario_.seed % 2 == 0;
     if (profile != kNone) DrawFaults();
     DrawSlowParts();
     scenario_.network =
@@ -47,6 +50,7 @@ class PlanGenerator {
     if (!plan_.has_correlated_faults)
       scenario_.load->hls_fraction = ChooseOption({0.0, 0.0, 0.3, 1.0});
     scenario_.admission.segment_pause_timeout = 30s;
+    if (random_.DrawBernoulli(0.25)) DrawDisks();
     if (profile == kOverlapping && random_.DrawBernoulli(0.25)) DrawSlowAccessLinks();
     return std::move(plan_);
   }
@@ -173,6 +177,25 @@ class PlanGenerator {
     std::ranges::stable_sort(scenario_.faults, {}, &Fault::time);
   }
 
+  // The disks read less or a little more than the origins' links carry. Most drops of a link become
+  // drops of a disk.
+  void DrawDisks() {
+    ScenarioTopology& topology = scenario_.topology;
+    const Rate rate = std::max(topology.origin_link.ScaleBy(ChooseOption({0.5, 0.7, 1.2})),
+                               20_Mbps * topology.shard_count);
+    topology.origin_disk = rate;
+    std::map<std::string, std::string> disks_by_link;
+    for (Fault& fault : scenario_.faults) {
+      if (fault.action != FaultAction::kSetCapacity) continue;
+      const auto [disk, is_new] = disks_by_link.try_emplace(fault.target);
+      if (is_new && random_.DrawBernoulli(0.75))
+        disk->second = ChooseOption(cluster_.origins).name + "/disk";
+      if (disk->second.empty()) continue;
+      fault.capacity = rate.ScaleBy(*fault.capacity / nominal_rates_.at(fault.target));
+      fault.target = disk->second;
+    }
+  }
+
   // A store or node that is always slow is a lasting fault, to which the drawn ones add.
   void DrawSlowParts() {
     ModelOptions& model = plan_.model;
@@ -228,6 +251,7 @@ class PlanGenerator {
       }
     } else if (fault.action == kSetCapacity) {
       const auto [link, rate] = DrawLink(/*includes_undeclared=*/true);
+      nominal_rates_[link] = rate;
       fault = {time, kSetCapacity, link, DrawReducedRate(rate)};
       repair = {repair_time, kSetCapacity, link, rate};
     }
@@ -289,6 +313,7 @@ class PlanGenerator {
   SimulationPlan plan_;
   Scenario& scenario_ = plan_.scenario;
   ClusterConfig cluster_;
+  std::map<std::string, Rate> nominal_rates_;  // Of the links that drop.
   int viewer_count_ = 0;
   int bottleneck_index_ = 0;  // Origin egress, relay ingress or relay egress.
 };

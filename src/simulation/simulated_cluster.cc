@@ -80,6 +80,11 @@ void ResetLinkRates(SimulatedWorld& world) {
     SimulatedLink& egress = world.hosts.at(origin.name).egress;
     egress.SetGoodput(ConvertWireRateToGoodput(origin.egress), world.clock.now());
     egress.is_sender_limited = false;
+    world.hosts.at(origin.name).disk.reset();
+    if (origin.emulated_disk_rate)
+      world.hosts.at(origin.name)
+          .disk.emplace()
+          .SetGoodput(*origin.emulated_disk_rate, world.clock.now());
   }
   for (const RelayConfig& relay : world.cluster.relays) {
     world.hosts.at(relay.name)

@@ -97,6 +97,10 @@ void SimulatedFaults::SetCapacity(const Fault& fault, const FaultTarget& target)
   if (target.kind == FaultTargetKind::kAccessLinks) {
     return SetAccessGoodput(world_, ConvertWireRateToGoodput(wire_rate));
   }
+  if (target.kind == FaultTargetKind::kDisk) {
+    std::optional<SimulatedLink>& disk = world_.hosts.at(target.nodes.front()).disk;
+    return (disk ? *disk : disk.emplace()).SetGoodput(wire_rate, world_.clock.now());
+  }
   if (target.kind == FaultTargetKind::kSharedLink) {
     return world_.topology.GetSharedLink(fault.target)
         .SetGoodput(ConvertWireRateToGoodput(wire_rate), world_.clock.now());

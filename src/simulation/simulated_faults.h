@@ -12,8 +12,8 @@
 
 namespace wavelength {
 
-// Applies a scenario's faults to simulated hosts. Disks and wall clocks are not modeled, because
-// no core uses them, so their faults have no effect.
+// Applies a scenario's faults to simulated hosts. The contents of disks and wall clocks are not
+// modeled, because no core uses them, so their faults have no effect.
 class SimulatedFaults {
  public:
   // Faults are also recorded in `history`.

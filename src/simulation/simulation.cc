@@ -42,6 +42,8 @@ void TracePlan(const SimulationPlan& plan, const SimulatedWorld& world) {
       plan.model.store_latency.count(), plan.model.node_answer_delay.count(), topology.shard_count,
       topology.site_count, topology.origin_count, FormatRate(topology.origin_link),
       topology.relay_count, FormatRate(topology.relay_ingress), FormatRate(topology.relay_egress)));
+  if (topology.origin_disk)
+    world.WriteTrace(fmt::format("PLAN origin_disk: {}", FormatRate(*topology.origin_disk)));
   for (const ScenarioLink& link : scenario.links) {
     world.WriteTrace(fmt::format("PLAN link: {} rate: {} declared: {} origins: [{}] regions: [{}]",
                                  link.name, FormatRate(link.rate.value()), link.is_declared,

@@ -21,8 +21,9 @@ PlannedNetwork::PlannedNetwork(const ClusterConfig& cluster, Planner& planner) :
                                     .role = pb::ROLE_ORIGIN,
                                     .site = origin.site,
                                     .failure_domain = origin.GetFailureDomain()},
-                                   origin.egress, Rate());
+                                   origin.egress, Rate(), origin.emulated_disk_rate);
     AddResource(kOriginEgress, {node, ResourceKind::kEgress}, ComputeGoodputBps(origin.egress));
+    if (origin.emulated_disk_rate) AddDisk(node, origin);
   }
   for (const RelayConfig& relay : cluster.relays) {
     const NodeIndex node = AddNode({.name = relay.name,
@@ -45,11 +46,23 @@ PlannedNetwork::PlannedNetwork(const ClusterConfig& cluster, Planner& planner) :
 }
 
 NodeIndex PlannedNetwork::AddNode(NodeDescription node, Rate egress_wire_rate,
-                                  Rate ingress_wire_rate) {
+                                  Rate ingress_wire_rate, std::optional<Rate> disk_rate) {
   node.egress = MakeConfiguredBudget(egress_wire_rate);
+  node.is_limited_by_disk = disk_rate && *disk_rate < ConvertWireRateToGoodput(egress_wire_rate);
+  if (node.is_limited_by_disk)
+    node.egress.measured = node.egress.limit = disk_rate->ScaleBy(kUsableGoodputFraction);
   node.ingress = MakeConfiguredBudget(ingress_wire_rate);
   planner_.SetNode(node_count_, node, LedgerTime());
   return node_count_++;
+}
+
+// The refusals of an origin count for its disk if that is slower than its egress.
+void PlannedNetwork::AddDisk(NodeIndex node, const OriginConfig& origin) {
+  if (classes_.size() == kOriginDisk) classes_.push_back({{"origin disk", 0}});
+  const ResourceId resource{node, ResourceKind::kEgress};
+  AddResource(kOriginDisk, resource, origin.emulated_disk_rate->count());
+  if (origin.emulated_disk_rate->count() >= ComputeGoodputBps(origin.egress))
+    class_indices_[resource] = kOriginEgress;
 }
 
 void PlannedNetwork::AddSharedLink(const ClusterConfig& cluster, SharedLinkIndex index) {

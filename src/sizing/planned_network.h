@@ -27,9 +27,11 @@ class PlannedNetwork {
     std::vector<ResourceId> resources;
     int64_t total_capacity = 0;
   };
-  enum NodeClassIndex { kOriginEgress, kRelayIngress, kRelayBuffer, kRelayEgress };
+  enum NodeClassIndex { kOriginEgress, kRelayIngress, kRelayBuffer, kRelayEgress, kOriginDisk };
 
-  NodeIndex AddNode(NodeDescription node, Rate egress_wire_rate, Rate ingress_wire_rate);
+  NodeIndex AddNode(NodeDescription node, Rate egress_wire_rate, Rate ingress_wire_rate,
+                    std::optional<Rate> disk_rate = {});
+  void AddDisk(NodeIndex node, const OriginConfig& origin);
   void AddSharedLink(const ClusterConfig& cluster, SharedLinkIndex index);
   void AddResource(size_t class_index, ResourceId resource, int64_t capacity);
 

@@ -55,6 +55,23 @@ TEST_F(CapacityCheckerTest, CatchesAnAdmissionPastTheMeasuredCapacity) {
   EXPECT_THAT(CountViolations(), IsOnly("overbooking"));
 }
 
+TEST_F(CapacityCheckerTest, CatchesAnAdmissionPastTheRateOfADisk) {
+  history.cluster.origins[0].emulated_disk_rate = 6_Mbps;
+  LogStream(5s, 2, 1900_kbps);
+  EXPECT_THAT(CountViolations(), IsEmpty());
+  LogStream(6s, 3, 1_Mbps);
+  EXPECT_THAT(DescribeViolations(), testing::Contains(HasSubstr("origin-0/disk has 6.9 Mb/s")));
+}
+
+TEST_F(CapacityCheckerTest, CatchesTheLateDetectionOfADisksDrop) {
+  history.shaper_changes.push_back({"origin-0/disk", 20s, 3_Mbps});
+  pb::NodeRecord& record = LogCapacity(20500ms, kOrigin0, 9_Mbps);
+  LogStream(21500ms, 1, 2_Mbps).set_cause(pb::CAUSE_CAPACITY_DROP);
+  EXPECT_THAT(CountViolations(), IsOnly("late_renegotiation"));
+  record.mutable_capacity()->mutable_disk()->set_limit_bps((2800_kbps).count());
+  EXPECT_THAT(CountViolations(), IsEmpty());
+}
+
 TEST_F(CapacityCheckerTest, ReusesReleasedCapacity) {
   LogStream(5s, 1, {}).mutable_reservation()->clear_path();
   LogStream(6s, 2, 9_Mbps);

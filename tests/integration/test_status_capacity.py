@@ -132,3 +132,20 @@ def test_pin_is_refused_if_no_relay_can_cache_it(start_cluster):
     result = cluster.run_command("pin", "title-1", check=False)
     assert result.returncode == 1 and "does not fit" in result.stderr and "128 MiB" in result.stderr
     assert [setting["name"] for setting in get_status(cluster)["settings"]] == ["pin title-0"]
+
+
+def test_slow_disk_limits_its_origin_and_is_named(start_cluster):
+    cluster = start_cluster({"catalog": CATALOG, "admission": {"max_cache_fraction": 0},
+                             "topology": {"origin_count": 1, "origin_disk": "60 Mb/s"}})
+
+    def get_limit(name):
+        resources = get_status(cluster)["resources"]
+        return next((entry["limit_bps"] for entry in resources if entry["name"] == name), None)
+
+    # A host without CPU time discards samples, so it finds the rate later.
+    wait_until(lambda: (get_limit("origin-0/disk") or 1e9) < get_limit("origin-0/egress") / 4)
+    wait_until(lambda: fill_cluster(cluster).json().get("resource") == "origin-0/disk")
+    cluster.run_command("fault", "set_capacity", "origin-0/disk", "--capacity", "30Mb/s")
+    wait_for_problem(cluster, "disk_slowed", "origin-0/disk")
+    assert "FAILING origin-0/disk: capacity dropped by" in cluster.run_command("status").stdout
+    assert any("origin-0/disk" in str(sample) for sample in scrape_metrics(cluster))

@@ -27,6 +27,8 @@ class FakeOriginTitles final : public OriginTitles {
   std::shared_ptr<ReplicaFile> FindFile(uint64_t, std::string_view name) const override {
     return files_.FindFile(name);
   }
+  std::shared_ptr<ReplicaFile> DrawMediaFile() const override { return files_.files.front(); }
+  void SetRangeLoader(BackgroundReadGate::RangeLoader) override {}
   ReplicaStatistics GetStatistics() const override { return {}; }
   void SetUnreservedEgress(Rate) override {}
   void AddRoutes(HttpRouter&, RevocationCheck) override {}

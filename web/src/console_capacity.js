@@ -68,7 +68,9 @@ function showResourceCells({ nodes, resources, pools, problems }) {
   /** @param {(resource: Resource) => unknown} isMember */
   const createCells = (isMember) =>
     resources.filter(isMember).map((resource) => createResourceCell(resource, failingNames));
-  const panels = ["origin egress", "relay ingress", "relay buffer", "relay egress"].map((label) => {
+  const labels = ["origin egress", "relay ingress", "relay buffer", "relay egress"];
+  if (pools.some(({ name }) => name === "origins/disk")) labels.unshift("origin disk");
+  const panels = labels.map((label) => {
     const [role, kind] = label.split(" ");
     const members = pools.filter(
       ({ name, region }) => name.endsWith(`/${kind}`) && (region ? "relay" : "origin") === role,
@@ -78,7 +80,7 @@ function showResourceCells({ nodes, resources, pools, problems }) {
   });
   const links = createCells((resource) => resource.shared_link);
   if (links.length > 0) {
-    panels.splice(1, 0, createGroupPanel("shared links", "between origins and relays", links));
+    panels.splice(-3, 0, createGroupPanel("shared links", "between origins and relays", links));
   }
   updateChildren(getElement("div", "resource-groups"), panels);
 }

@@ -24,7 +24,36 @@ std::optional<ResourceId> FindResource(ShardState& state, std::string_view name)
   if (const auto node = state.nodes().FindNode(name)) return {{*node, ResourceKind::kEgress}};
   if (const auto link = state.shared_links().FindLink(name))
     return ResourceId::ForSharedLink(*link);
+  const auto node = state.nodes().FindNode(name.substr(0, name.rfind('/')));
+  if (node && name == FormatResourceName(state.nodes()[*node].name(), ResourceKind::kDisk))
+    return {{*node, ResourceKind::kEgress}};
   return state.nodes().FindLink(name);
+}
+
+// Replaces the ledger's resource of an origin by its egress and its disk, with their own capacity.
+void SeparateDisk(const NodeEntry& node, const pb::NodeCapacity& reported, NodeStatus& status) {
+  const ResourceStatus combined = status.egress();
+  const auto describe_part = [&](ResourceKind kind, const pb::LinkCapacity& capacity,
+                                 std::optional<Rate> cap) {
+    const LinkBudget budget = ComputeLinkBudget(capacity, cap, node.record.share_ppm(), {}, {});
+    ResourceStatus part = combined;
+    part.name = FormatResourceName(node.name(), kind);
+    part.kind = kind;
+    part.measured = budget.measured.count();
+    part.limit = budget.limit.count();
+    part.whole_link = capacity;
+    if (combined.limit > 0) {
+      part.usage.floor_limit =
+          MultiplyDivideFloor(combined.usage.floor_limit, part.limit, combined.limit);
+    }
+    return part;
+  };
+  status.resources = {
+      describe_part(ResourceKind::kEgress, combined.whole_link, node.settings.egress_cap),
+      describe_part(ResourceKind::kDisk, node.record.capacity().disk(), std::nullopt)};
+  ResourceStatus& disk = status.resources.back();
+  disk.used = ComputeShare(reported.disk().used_bps(), node.record.share_ppm());
+  if (disk.limit >= status.egress().limit) disk.usage.closure.reset();
 }
 
 // Each connection that the log names counts until the relay has reported to this controller.
@@ -62,6 +91,8 @@ NodeStatus GetNodeStatus(ShardState& state, NodeIndex index, NodeAvailability re
   add_link(ResourceKind::kEgress, description.egress, node.record.capacity().egress(),
            reported.egress().used_bps());
   status.resources.front().whole_link.set_lacks_timestamps(reported.egress().lacks_timestamps());
+  // An origin that has read only from its page cache, or only generated titles, knows no rate.
+  if (node.record.capacity().disk().nominal_bps() > 0) SeparateDisk(node, reported, status);
   if (node.is_relay()) {
     status.parked_connection_count = CountParkedConnections(state, index, reachability);
     add_link(ResourceKind::kIngress, description.ingress, node.record.capacity().ingress(),

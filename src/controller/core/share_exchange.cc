@@ -1,5 +1,6 @@
 #include "controller/core/share_exchange.h"
 
+#include "capacity/link_rates.h"
 #include "controller/core/links/share_division.h"
 
 namespace wavelength {
@@ -16,10 +17,12 @@ constexpr Duration kRemovedShardTimeout = 10s;
 // Times byte_scale. With less than this, which is a few streams, a shard could not use its spare.
 constexpr Rate kBaseSpare = 20_Mbps;
 
-int64_t GetLimit(const pb::NodeRecord& record) { return record.capacity().egress().limit_bps(); }
+int64_t GetLimit(const pb::NodeRecord& record) {
+  return ComputeSendingCapacity(record.capacity()).limit_bps();
+}
 
 int64_t GetMeasuredRate(const pb::NodeRecord& record) {
-  return record.capacity().egress().measured_bps();
+  return ComputeSendingCapacity(record.capacity()).measured_bps();
 }
 
 int64_t GetMeasuredRate(const pb::SharedLinkRecord& record) {

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <utility>
 
+#include "capacity/link_rates.h"
 #include "protocol/ledger_time.h"
 #include "protocol/store_order.h"
 #include "protocol/timing.h"
@@ -162,7 +163,18 @@ void ControllerSession::SendReports(std::vector<pb::StreamReport> reports, Insta
 }
 
 void ControllerSession::SetCapacity(const pb::NodeCapacity& capacity) {
-  if (std::exchange(capacity_, capacity).version() == capacity.version()) return;
+  pb::NodeCapacity former = std::exchange(capacity_, capacity);
+  if (former.has_disk()) capacity_.set_allocated_disk(former.release_disk());
+  if (former.version() != capacity.version()) BroadcastCapacity();
+}
+
+void ControllerSession::SetDiskCapacity(const pb::LinkCapacity& disk) {
+  const pb::LinkCapacity former = std::exchange(*capacity_.mutable_disk(), disk);
+  if (former.measured_bps() != disk.measured_bps() || former.limit_bps() != disk.limit_bps())
+    BroadcastCapacity();
+}
+
+void ControllerSession::BroadcastCapacity() {
   pb::NodeMessage message;
   *message.mutable_capacity() = capacity_;
   BroadcastMessage(std::move(message));
@@ -180,7 +192,7 @@ std::optional<pb::ForwardedCapacity> ControllerSession::GetUnreportedCapacity(In
   pb::ForwardedCapacity message;
   for (const auto& [index, shard] : shards_) {
     if (now - shard.command_time >= kLeaderSilenceTimeout &&
-        (IsOvercommitted(capacity_.egress(), shard.egress_demand_bps) ||
+        (IsOvercommitted(ComputeSendingCapacity(capacity_), shard.egress_demand_bps) ||
          IsOvercommitted(capacity_.ingress(), shard.ingress_demand_bps))) {
       message.add_shards(index);
     }

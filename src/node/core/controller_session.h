@@ -50,6 +50,8 @@ class ControllerSession {
 
   // Sends `capacity` to every controller, unless its version is the current one.
   void SetCapacity(const pb::NodeCapacity& capacity);
+  // Likewise. SetCapacity keeps it.
+  void SetDiskCapacity(const pb::LinkCapacity& disk);
 
   // To the sender of each shard's last command.
   void SendToLeaders(pb::NodeMessage message);
@@ -97,6 +99,7 @@ class ControllerSession {
   void ExchangeShareNotices(const pb::NodeCommand& command, Instant now, pb::NodeMessage& message);
   // Sends `message` to every controller.
   void BroadcastMessage(pb::NodeMessage message);
+  void BroadcastCapacity();
   // Adds the epoch. Does nothing if `connection` is closed.
   void SendMessage(ControllerConnectionId connection, pb::NodeMessage& message);
 

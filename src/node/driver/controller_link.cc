@@ -40,6 +40,11 @@ void ControllerLink::SetCapacity(const pb::NodeCapacity& capacity) {
   session_.SetCapacity(capacity);
 }
 
+void ControllerLink::SetDiskCapacity(const pb::LinkCapacity& disk) {
+  const std::lock_guard lock(mutex_);
+  session_.SetDiskCapacity(disk);
+}
+
 void ControllerLink::SendToLeaders(pb::NodeMessage message) {
   const std::lock_guard lock(mutex_);
   session_.SendToLeaders(std::move(message));

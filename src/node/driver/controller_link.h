@@ -40,6 +40,7 @@ class ControllerLink {
   // ControllerSession documents these.
   void SendReports(std::vector<pb::StreamReport> reports);
   void SetCapacity(const pb::NodeCapacity& capacity);
+  void SetDiskCapacity(const pb::LinkCapacity& disk);
   void SendToLeaders(pb::NodeMessage message);
   std::optional<pb::ForwardedCapacity> GetUnreportedCapacity();
   bool ForwardCapacity(const pb::ForwardedCapacity& capacity);

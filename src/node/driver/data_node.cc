@@ -1,7 +1,10 @@
 #include "node/driver/data_node.h"
 
+#include <spdlog/spdlog.h>
+
 #include <csignal>
 
+#include "base/unit_text.h"
 #include "capacity/link_rates.h"
 #include "capacity/paths/network_layout.h"
 #include "net/node_settings.h"
@@ -108,6 +111,14 @@ Status DataNode::Start(HttpRouter router, std::function<void(MetricRegistry&)> u
     });
   }
   return {};
+}
+
+void DataNode::SetDiskCapacity(const pb::LinkCapacity& disk) {
+  ExportLinkCapacity(disk, "disk", metrics_);
+  const Rate limit(disk.limit_bps());
+  if (const Rate former = disk_limit_.exchange(limit); former != limit && former != Rate())
+    spdlog::warn("The disk limit changed from {} to {}", FormatRate(former), FormatRate(limit));
+  link_.SetDiskCapacity(disk);
 }
 
 void DataNode::Stop() {

@@ -60,6 +60,7 @@ class DataNode {
   // Every worker thread must add itself.
   CpuLoadMeter& load_meter() { return load_meter_; }
   Rate GetUnreservedEgress() const { return egress_limit_.load() - egress_demand_.load(); }
+  void SetDiskCapacity(const pb::LinkCapacity& disk);
   TrafficMeter& GetMeter(LinkDirection direction) { return monitor_->GetMeter(direction); }
 
   // As in TcpServer, for the HTTP listener. After Stop, it closes the connection.
@@ -96,6 +97,7 @@ class DataNode {
   CpuLoadMeter load_meter_;
   std::atomic<Rate> egress_limit_;
   std::atomic<Rate> egress_demand_;
+  std::atomic<Rate> disk_limit_;
   mutable std::mutex mutex_;  // Guards the next four members.
   std::map<uint32_t, ShardState> shards_;
   std::map<std::string, pb::NodeHello> peers_;

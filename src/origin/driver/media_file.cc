@@ -2,18 +2,13 @@
 
 #include <fcntl.h>
 #include <sys/mman.h>
-#include <unistd.h>
 
 #include <algorithm>
-#include <array>
 
-#include "node/core/range_read.h"
+#include "origin/driver/page_cache.h"
 
 namespace wavelength {
 namespace {
-
-// Streams share the descriptor, so the kernel cannot see that each of them reads sequentially.
-constexpr Bytes kReadaheadSize = 2_MiB;
 
 class RangeSource final : public MediaSource {
  public:
@@ -41,25 +36,23 @@ Result<std::shared_ptr<const MediaFile>> MediaFile::Open(ReplicaFile& replica_fi
   void* address = mmap(nullptr, size, PROT_READ, MAP_SHARED, file->reader_.descriptor(), 0);
   if (address == MAP_FAILED) return MakeSystemError("map " + replica_file.expected().name());
   file->mapping_.reset(static_cast<char*>(address), [size](char* start) { munmap(start, size); });
+  // A worker's read of cached pages must not start a readahead, which can wait for the disk.
+  posix_fadvise(file->reader_.descriptor(), 0, 0, POSIX_FADV_RANDOM);
   return file;
 }
 
-// cachestat(2) is unsuitable: it also counts the pages whose disk read is still in progress.
 bool MediaFile::IsInPageCache(Bytes offset, Bytes size) const {
-  const auto [block_start, block_end] = reader_.AlignToBlocks(offset, size);
-  const int64_t page_size = getpagesize();
-  const int64_t start = block_start.count() / page_size * page_size;
-  const int64_t length = block_end.count() - start;
-  const int64_t page_count = (length + page_size - 1) / page_size;
-  std::array<unsigned char, (kMaxReadSize + kChecksumBlockSize).count() / 4096 + 1> flags{};
-  if (mincore(mapping_.get() + start, length, flags.data()) != 0) return false;
-  return std::ranges::all_of(std::span(flags).first(page_count),
-                             [](unsigned char flag) { return (flag & 1) != 0; });
+  const auto [start, end] = reader_.AlignToBlocks(offset, size);
+  return CountUncachedBytes(mapping_.get(), start, end - start) == 0_B;
 }
 
-bool MediaFile::LoadIntoPageCache(Bytes offset, Bytes size) const {
-  posix_fadvise(reader_.descriptor(), offset.count(), kReadaheadSize.count(), POSIX_FADV_WILLNEED);
-  return ReadRange(offset, size) != nullptr;
+std::optional<Bytes> MediaFile::LoadIntoPageCache(Bytes offset, Bytes size, Bytes load_size) const {
+  const auto [start, end] = reader_.AlignToBlocks(offset, std::max(size, load_size));
+  const Bytes read_size = CountUncachedBytes(mapping_.get(), start, end - start);
+  RequestPages(reader_.descriptor(), start, end - start);
+  if (ReadRange(offset, size) == nullptr) return std::nullopt;
+  WaitForPages(reader_.descriptor(), start, end - start);
+  return read_size;
 }
 
 std::shared_ptr<const MediaSource> MediaFile::ReadRange(Bytes offset, Bytes size) const {

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <memory>
+#include <optional>
 
 #include "media/media_source.h"
 #include "replication/replica_file.h"
@@ -17,9 +18,9 @@ class MediaFile {
 
   // For the following, the range must lie within the file and not exceed kMaxReadSize.
   bool IsInPageCache(Bytes offset, Bytes size) const;
-  // Blocks until the range is in the page cache, and starts to read what follows it. Returns
-  // whether it is intact.
-  bool LoadIntoPageCache(Bytes offset, Bytes size) const;
+  // Blocks until `load_size` bytes from `offset`, and at least the range, are in the page cache.
+  // Returns how many the disk has read, or nothing if the range is damaged.
+  std::optional<Bytes> LoadIntoPageCache(Bytes offset, Bytes size, Bytes load_size = 0_B) const;
   // A source of only that range, or null if it is damaged. It holds the copy that was verified:
   // sendfile(2) would send what the file holds later.
   std::shared_ptr<const MediaSource> ReadRange(Bytes offset, Bytes size) const;

@@ -3,7 +3,6 @@
 #include <spdlog/spdlog.h>
 
 #include <algorithm>
-#include <boost/asio/post.hpp>
 #include <vector>
 
 #include "media/title_files.h"
@@ -11,8 +10,6 @@
 namespace wavelength {
 namespace {
 
-constexpr size_t kDiskThreadCount = 16;
-constexpr size_t kMaxPendingLoadCount = 8192;
 constexpr size_t kMaxOpenFileCount = 8192;
 // Closing a file lets the file system reclaim it if its title has been removed.
 constexpr Duration kFileIdleTimeout = 60s;
@@ -23,24 +20,14 @@ bool IsWithin(Bytes rendition_size, const RangeRead& read) {
 
 }  // namespace
 
-bool MediaLibrary::NeedsLoad(const RangeRead& read, Instant now) {
+auto MediaLibrary::LocateRange(const RangeRead& read, Instant now) -> RangeLocation {
   const auto title = FindTitle(read);
-  if (!title || title->is_synthetic()) return false;
+  if (!title || title->is_synthetic()) return RangeLocation::kNoFile;
   const auto file = FindOpenFile(FindReplicaFile(read), now);
-  return !file || (IsWithin(file->size(), read) && !file->IsInPageCache(read.offset, read.size));
-}
-
-void MediaLibrary::LoadRange(const RangeRead& read, std::function<void(bool)> on_done) {
-  const std::lock_guard lock(mutex_);
-  if (is_stopped_) return;
-  if (pending_load_count_ >= kMaxPendingLoadCount) return on_done(false);
-  ++pending_load_count_;
-  if (!disk_threads_) disk_threads_.emplace(kDiskThreadCount);
-  boost::asio::post(*disk_threads_, [this, read, on_done = std::move(on_done)] {
-    on_done(LoadBlocking(read));
-    const std::lock_guard count_lock(mutex_);
-    --pending_load_count_;
-  });
+  if (!file) return RangeLocation::kDisk;
+  if (!IsWithin(file->size(), read)) return RangeLocation::kNoFile;
+  return file->IsInPageCache(read.offset, read.size) ? RangeLocation::kPageCache
+                                                     : RangeLocation::kDisk;
 }
 
 std::shared_ptr<const MediaSource> MediaLibrary::FindSource(const RangeRead& read, Instant now) {
@@ -56,11 +43,6 @@ std::shared_ptr<const MediaSource> MediaLibrary::FindSource(const RangeRead& rea
   // The deleter keeps the title, and so its trace, alive.
   return {source.release(),
           [title = std::move(title)](const MediaSource* pointer) { delete pointer; }};
-}
-
-void MediaLibrary::Stop() {
-  if (const std::lock_guard lock(mutex_); std::exchange(is_stopped_, true)) return;
-  disk_threads_.reset();
 }
 
 std::shared_ptr<const Title> MediaLibrary::FindTitle(const RangeRead& read) const {
@@ -102,17 +84,20 @@ Result<std::shared_ptr<const MediaFile>> MediaLibrary::OpenMediaFile(
   return file;
 }
 
-bool MediaLibrary::LoadBlocking(const RangeRead& read) {
+std::optional<Bytes> MediaLibrary::LoadRange(const RangeRead& read, Bytes load_size) {
+  if (const auto title = FindTitle(read); title && title->is_synthetic()) return 0_B;
   const std::shared_ptr<ReplicaFile> replica_file = FindReplicaFile(read);
-  if (!replica_file) return false;
+  if (!replica_file) return std::nullopt;
   const auto file = OpenMediaFile(replica_file);
-  if (file)
-    return IsWithin((*file)->size(), read) && (*file)->LoadIntoPageCache(read.offset, read.size);
+  if (file) {
+    if (!IsWithin((*file)->size(), read)) return std::nullopt;
+    return (*file)->LoadIntoPageCache(read.offset, read.size, load_size);
+  }
   // Damage is logged once, where it is found.
   if (file.error().code == ErrorCode::kIo) {
     spdlog::error("title {:016x}: {}", read.title_version, file.error().message);
   }
-  return false;
+  return std::nullopt;
 }
 
 }  // namespace wavelength

@@ -1,7 +1,5 @@
 #pragma once
 
-#include <boost/asio/thread_pool.hpp>
-#include <functional>
 #include <map>
 #include <memory>
 #include <mutex>
@@ -14,28 +12,27 @@
 
 namespace wavelength {
 
-// Gives an origin's workers the bytes of its titles without ever making them wait for the disk.
+// Gives an origin's workers the bytes of its titles. Only LoadRange waits for the disk.
 // Thread-safe. `titles` must outlive it.
 class MediaLibrary {
  public:
   explicit MediaLibrary(const OriginTitles& titles) : titles_(titles) {}
-  ~MediaLibrary() { Stop(); }
 
-  // True if `read` must be loaded before it is answered.
-  bool NeedsLoad(const RangeRead& read, Instant now);
+  enum class RangeLocation {
+    kNoFile,  // The title is generated, or the origin lacks the range.
+    kPageCache,
+    kDisk,  // FindSource would fail or block until LoadRange has returned.
+  };
+  RangeLocation LocateRange(const RangeRead& read, Instant now);
 
-  // Opens the file and reads the range into the page cache on another thread, which then calls
-  // `on_done`. If the queue is full, it calls `on_done` at once.
-  void LoadRange(const RangeRead& read, std::function<void(bool is_loaded)> on_done);
+  // Opens the file, and blocks as MediaFile::LoadIntoPageCache does. Empty if that fails.
+  std::optional<Bytes> LoadRange(const RangeRead& read, Bytes load_size);
 
   // Null if the origin cannot serve `read`, or its bytes are damaged.
   std::shared_ptr<const MediaSource> FindSource(const RangeRead& read, Instant now);
 
   // By title ID. Refusing their reads stops a relay that no controller can tell of a takedown.
   Denylist& taken_down_titles() { return taken_down_titles_; }
-
-  // Waits for the running loads. The others, and later ones, never complete.
-  void Stop();
 
  private:
   struct OpenFileEntry {
@@ -49,15 +46,11 @@ class MediaLibrary {
   std::shared_ptr<const MediaFile> FindOpenFile(const std::shared_ptr<ReplicaFile>& key,
                                                 Instant now);
   Result<std::shared_ptr<const MediaFile>> OpenMediaFile(const std::shared_ptr<ReplicaFile>& key);
-  bool LoadBlocking(const RangeRead& read);
 
   const OriginTitles& titles_;
   Denylist taken_down_titles_;
-  std::mutex mutex_;                                             // Guards the remaining members.
+  std::mutex mutex_;                                             // Guards files_.
   std::map<std::shared_ptr<ReplicaFile>, OpenFileEntry> files_;  // A repaired file has a new key.
-  size_t pending_load_count_ = 0;
-  bool is_stopped_ = false;
-  std::optional<boost::asio::thread_pool> disk_threads_;  // Started by the first load.
 };
 
 }  // namespace wavelength

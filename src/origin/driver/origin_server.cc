@@ -17,25 +17,35 @@ Result<std::unique_ptr<OriginServer>> OriginServer::Start(const ClusterConfig& c
 Result<std::unique_ptr<OriginServer>> OriginServer::StartWithTitles(
     const ClusterConfig& cluster, const OriginConfig& config,
     std::unique_ptr<OriginTitles> titles) {
-  std::unique_ptr<OriginServer> server(new OriginServer(config, std::move(titles)));
+  std::unique_ptr<OriginServer> server(
+      new OriginServer(config, cluster.byte_scale, std::move(titles)));
   DataNodeOptions options{.egress_pacer = &server->pacer_};
   options.hello.set_role(pb::ROLE_ORIGIN);
   options.hello.set_data_address(config.FormatAddress(config.data_port));
   WL_ASSIGN_OR_RETURN(server->node_, DataNode::Create(cluster, config, options));
+  OriginDisk::Callbacks callbacks;
+  if (cluster.measure_capacity) {
+    callbacks = {std::bind_front(&OriginTitles::DrawMediaFile, server->titles_.get()),
+                 std::bind_front(&DataNode::SetDiskCapacity, server->node_.get())};
+  }
+  WL_RETURN_IF_ERROR(server->disk_.Start(std::move(callbacks)));
+  server->titles_->SetRangeLoader(std::bind_front(&OriginDisk::LoadInBackground, &server->disk_));
   for (int i = 0; i < config.worker_count; ++i) {
-    server->workers_.push_back(std::make_unique<OriginWorker>(*server->node_, server->library_,
-                                                              server->pacer_, server->counters_));
+    server->workers_.push_back(std::make_unique<OriginWorker>(
+        *server->node_, server->library_, server->disk_, server->pacer_, server->counters_));
   }
   WL_RETURN_IF_ERROR(server->StartListeners(config));
   return server;
 }
 
-OriginServer::OriginServer(const OriginConfig& config, std::unique_ptr<OriginTitles> titles)
-    : titles_(std::move(titles)),
+OriginServer::OriginServer(const OriginConfig& config, double byte_scale,
+                           std::unique_ptr<OriginTitles> titles)
+    : disk_(ConvertWireRateToGoodput(config.egress), byte_scale),
+      titles_(std::move(titles)),
       library_(*titles_),
       pacer_(ConvertWireRateToGoodput(config.egress)) {}
 
-OriginServer::~OriginServer() { library_.Stop(); }
+OriginServer::~OriginServer() { disk_.Stop(); }
 
 Status OriginServer::StartListeners(const OriginConfig& config) {
   WL_ASSIGN_OR_RETURN(

@@ -21,7 +21,7 @@ class OriginServer {
   ~OriginServer();
 
  private:
-  OriginServer(const OriginConfig& config, std::unique_ptr<OriginTitles> titles);
+  OriginServer(const OriginConfig& config, double byte_scale, std::unique_ptr<OriginTitles> titles);
 
   Status StartListeners(const OriginConfig& config);
   Status AuthorizeRelay(const ReadConnection& connection, const AuthenticatedPeer& peer) const;
@@ -29,6 +29,7 @@ class OriginServer {
   void HandleCommand(const CommandHandle& command);
   void UpdateMetrics(MetricRegistry& metrics);
 
+  OriginDisk disk_;
   std::unique_ptr<OriginTitles> titles_;
   MediaLibrary library_;
   LinkPacer pacer_;

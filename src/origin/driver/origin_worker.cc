@@ -4,10 +4,11 @@
 
 namespace wavelength {
 
-OriginWorker::OriginWorker(DataNode& node, MediaLibrary& library, LinkPacer& pacer,
-                           OriginCounters& counters)
+OriginWorker::OriginWorker(DataNode& node, MediaLibrary& library, OriginDisk& disk,
+                           LinkPacer& pacer, OriginCounters& counters)
     : node_(node),
       library_(library),
+      disk_(disk),
       counters_(counters),
       core_(pacer, *this),
       max_unsent_size_(std::clamp(pacer.GetRate() * 250us, 16_KiB, 256_KiB)),
@@ -37,7 +38,15 @@ void OriginWorker::CloseRevokedConnections(const Denylist& revoked_nodes) {
 }
 
 void OriginWorker::SendReply(RelayConnectionId id, const RangeRead& read) {
-  QueueReply(id, read, read.size > 0_B ? library_.FindSource(read, ReadClock()) : nullptr);
+  if (read.size == 0_B) return QueueReply(id, read, nullptr);
+  const Instant now = ReadClock();
+  // The page cache may have evicted the range while the read waited for the link.
+  if (library_.LocateRange(read, now) == MediaLibrary::RangeLocation::kDisk) {
+    StartLoad(id, read, now);
+    // The core has counted the read as output, and waits until a reply has left.
+    return QueueReply(id, RangeRead(), nullptr);
+  }
+  QueueReply(id, read, library_.FindSource(read, now));
 }
 
 void OriginWorker::HandleSocketEvents(RelayConnectionId id, uint32_t events, Instant now) {
@@ -51,10 +60,9 @@ void OriginWorker::HandleSocketEvents(RelayConnectionId id, uint32_t events, Ins
 }
 
 Instant OriginWorker::Flush(Instant now) {
-  const Instant load_deadline = ExpireLoads(now);
   while (true) {
     const Instant flush_time = core_.Flush(now);
-    if (writable_connections_.empty()) return std::min(flush_time, load_deadline);
+    if (writable_connections_.empty()) return flush_time;
     for (const RelayConnectionId id : writable_connections_) SendReplies(id);
     writable_connections_.clear();
   }
@@ -67,41 +75,41 @@ bool OriginWorker::ReceiveReads(RelayConnectionId id, Relay& relay, Instant now)
   if (!relay.connection.ReceiveReads(received_reads_)) return false;
   relay.activity_reporter.ReportActivity(now);
   for (const RangeRead& read : received_reads_) {
-    if (library_.NeedsLoad(read, now)) {
+    const auto load = relay.loads.find(GetCancelledReadId(read));
+    if (load != relay.loads.end() && disk_.CancelLoad(load->second)) relay.loads.erase(load);
+    using enum MediaLibrary::RangeLocation;
+    const auto location = read.size > 0_B ? library_.LocateRange(read, now) : kNoFile;
+    if (location == kDisk || (read.size > 0_B && disk_.IsEmulated())) {
       StartLoad(id, read, now);
-    } else if (!core_.HandleRead(id, read, now)) {
-      return false;
+      continue;
     }
+    if (location == kPageCache) disk_.AddCacheHit(read.size);
+    if (!core_.HandleRead(id, read, now)) return false;
   }
   return true;
 }
 
 void OriginWorker::StartLoad(RelayConnectionId id, const RangeRead& read, Instant now) {
-  // After this the read is refused, so that a failing disk sends its streams to their backups.
-  constexpr Duration kLoadTimeout = 1s;
   ++counters_.disk_read_count;
-  const uint64_t load_id = ++last_load_id_;
-  pending_loads_.emplace(load_id, PendingLoad{id, read, now + kLoadTimeout});
-  library_.LoadRange(read, [this, load_id](bool is_loaded) {
-    thread_.Post([=, this](Instant time) { FinishLoad(load_id, is_loaded, time); });
+  const Instant deadline = now + read.time_to_deadline;
+  const auto load_range = [&library = library_, read](Bytes load_size) {
+    const std::optional<Bytes> read_size = library.LoadRange(read, load_size);
+    return OriginDisk::ReadResult{read_size.has_value(), read_size.value_or(0_B)};
+  };
+  const auto load_id = disk_.AddLoad(read.size, deadline, load_range, [=, this](bool is_loaded) {
+    thread_.Post([=, this](Instant time) { FinishLoad(id, read, deadline, is_loaded, time); });
   });
+  if (!load_id) return QueueReply(id, read, nullptr);
+  relays_.at(id).loads[read.id] = *load_id;
 }
 
-Instant OriginWorker::ExpireLoads(Instant now) {
-  while (!pending_loads_.empty()) {
-    const auto& [load_id, load] = *pending_loads_.begin();
-    if (load.deadline > now) return load.deadline;
-    FinishLoad(load_id, /*is_loaded=*/false, now);
-  }
-  return Instant::max();
-}
-
-void OriginWorker::FinishLoad(uint64_t load_id, bool is_loaded, Instant now) {
-  const auto load = pending_loads_.extract(load_id);
-  if (!load) return;
-  const auto& [id, read, deadline] = load.mapped();
-  if (!relays_.contains(id)) return;
+void OriginWorker::FinishLoad(RelayConnectionId id, RangeRead read, Instant deadline,
+                              bool is_loaded, Instant now) {
+  const auto relay = relays_.find(id);
+  if (relay == relays_.end()) return;
+  relay->second.loads.erase(read.id);
   if (!is_loaded) return QueueReply(id, read, nullptr);
+  read.time_to_deadline = deadline - now;
   if (!core_.HandleRead(id, read, now)) CloseConnection(id);
 }
 
@@ -129,6 +137,7 @@ void OriginWorker::SendReplies(RelayConnectionId id) {
 
 void OriginWorker::CloseConnection(RelayConnectionId id) {
   core_.HandleDisconnect(id);
+  for (const auto& [read_id, load_id] : relays_.at(id).loads) disk_.CancelLoad(load_id);
   relays_.erase(id);
 }
 

@@ -1,7 +1,6 @@
 #pragma once
 
 #include <atomic>
-#include <map>
 #include <unordered_map>
 #include <vector>
 
@@ -11,6 +10,7 @@
 #include "node/driver/worker_thread.h"
 #include "origin/core/origin_core.h"
 #include "origin/driver/media_library.h"
+#include "origin/driver/origin_disk.h"
 #include "origin/driver/relay_connection.h"
 
 namespace wavelength {
@@ -24,10 +24,11 @@ struct OriginCounters {
 };
 
 // Runs one OriginCore on a thread of its own, with the connections assigned to it. The
-// constructor's arguments must outlive it, and `library` must be stopped before it is destroyed.
+// constructor's arguments must outlive it, and `disk` must be stopped before it is destroyed.
 class OriginWorker final : OriginEffects, WorkerThread::Handler {
  public:
-  OriginWorker(DataNode& node, MediaLibrary& library, LinkPacer& pacer, OriginCounters& counters);
+  OriginWorker(DataNode& node, MediaLibrary& library, OriginDisk& disk, LinkPacer& pacer,
+               OriginCounters& counters);
 
   // Both are thread-safe. `revoked_nodes` must outlive the worker.
   void PostConnection(ReadConnection connection, const Denylist& revoked_nodes);
@@ -44,13 +45,7 @@ class OriginWorker final : OriginEffects, WorkerThread::Handler {
     std::string name;
     RelayConnection connection;
     PeerActivityReporter activity_reporter;
-  };
-
-  // A read that waits for the disk.
-  struct PendingLoad {
-    RelayConnectionId connection;
-    RangeRead read;
-    Instant deadline;
+    std::unordered_map<ReadId, DiskLoadId> loads;  // Of the reads that wait for the disk.
   };
 
   // OriginEffects.
@@ -63,9 +58,8 @@ class OriginWorker final : OriginEffects, WorkerThread::Handler {
   // Returns false if the connection must be closed.
   bool ReceiveReads(RelayConnectionId id, Relay& relay, Instant now);
   void StartLoad(RelayConnectionId id, const RangeRead& read, Instant now);
-  void FinishLoad(uint64_t load_id, bool is_loaded, Instant now);
-  // Fails the overdue loads, and returns the next deadline or Instant::max().
-  Instant ExpireLoads(Instant now);
+  void FinishLoad(RelayConnectionId id, RangeRead read, Instant deadline, bool is_loaded,
+                  Instant now);
   void QueueReply(RelayConnectionId id, const RangeRead& read,
                   std::shared_ptr<const MediaSource> source);
   void SendReplies(RelayConnectionId id);
@@ -73,6 +67,7 @@ class OriginWorker final : OriginEffects, WorkerThread::Handler {
 
   DataNode& node_;
   MediaLibrary& library_;
+  OriginDisk& disk_;
   OriginCounters& counters_;
   OriginCore core_;
   // For each socket. Urgent replies wait behind these bytes, so a slow link gets few.
@@ -82,8 +77,6 @@ class OriginWorker final : OriginEffects, WorkerThread::Handler {
   std::vector<RelayConnectionId>
       writable_connections_;  // They have replies, and may have buffer space.
   std::vector<RangeRead> received_reads_;
-  std::map<uint64_t, PendingLoad> pending_loads_;
-  uint64_t last_load_id_ = 0;
   WorkerThread thread_;
 };
 

@@ -3,6 +3,7 @@
 #include <deque>
 #include <functional>
 #include <memory>
+#include <optional>
 #include <string>
 
 #include "simulation/model/link.h"
@@ -57,6 +58,7 @@ class SimulatedHost {
 
   SimulatedLink egress;
   SimulatedLink ingress;
+  std::optional<SimulatedLink> disk;  // Of an origin. Absent: it never waits for its disk.
   bool has_power = true;
   Duration stolen_time{};  // The mean of its CPUs, as its kernel reports it.
 

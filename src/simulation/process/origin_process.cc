@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "capacity/link_rates.h"
 #include "media/synthetic_cursor.h"
 
 namespace wavelength {
@@ -27,7 +28,8 @@ pb::NodeHello MakeHello(const OriginConfig& config) {
 OriginProcess::OriginProcess(SimulatedWorld& world, SimulatedHost& host, const OriginConfig& config)
     : DataNodeProcess(world, host, MakeHello(config), std::nullopt),
       pacer_(host.egress.goodput()),
-      core_(pacer_, *this) {
+      core_(pacer_, *this),
+      disk_(ConvertWireRateToGoodput(config.egress), world.cluster.byte_scale, *this) {
   StartMeasurement({&pacer_});
 }
 
@@ -40,13 +42,53 @@ Instant OriginProcess::FlushData() {
   };
   Instant next_time = core_.Flush(now());
   while (std::erase_if(undrained_sockets_, try_drain) > 0) next_time = core_.Flush(now());
+  next_time = std::min(next_time, disk_.Flush(now()));
   return undrained_sockets_.empty() ? next_time : std::min(next_time, now() + kDrainPollInterval);
 }
 
 void OriginProcess::HandleDataMessage(SocketId socket, const SimulatedMessage& message) {
-  if (!core_.HandleRead(socket, std::get<RangeRead>(message), now())) {
+  const auto& read = std::get<RangeRead>(message);
+  if (const ReadId id = GetCancelledReadId(read); id != kKeepaliveReadId)
+    CancelLoads([&](const Load& load) { return load.socket == socket && load.read.id == id; });
+  if (!host().disk || read.size == 0_B) return QueueRead(socket, read);
+  const Instant deadline = now() + read.time_to_deadline;
+  loads_[disk_.AddLoad({read.size, read.size, deadline}).value()] = {socket, read, deadline};
+}
+
+void OriginProcess::HandleDataClose(SocketId socket) {
+  core_.HandleDisconnect(socket);
+  CancelLoads([&](const Load& load) { return load.socket == socket; });
+}
+
+void OriginProcess::QueueRead(SocketId socket, const RangeRead& read) {
+  if (!core_.HandleRead(socket, read, now()))
     world().ReportViolation(host().name() + " has a full read queue");
-  }
+}
+
+void OriginProcess::CancelLoads(const std::function<bool(const Load&)>& predicate) {
+  std::erase_if(loads_, [&](const auto& entry) {
+    if (!predicate(entry.second)) return false;
+    disk_.CancelLoad(entry.first);
+    return true;
+  });
+}
+
+void OriginProcess::StartProbe(DiskLoadId id, Bytes size) {
+  const Duration time = world().clock.now();
+  std::optional<SimulatedLink>& disk = host().disk;
+  const DiskLoadResult result{disk ? size : 0_B};
+  host().RunAfter(disk ? disk->TransmitBytes(size, time) - time : 0us, [this, id, result] {
+    disk_.FinishLoad(id, result, now());
+    auto load = loads_.extract(id);
+    if (!load) return;
+    load.mapped().read.time_to_deadline = load.mapped().deadline - now();
+    QueueRead(load.mapped().socket, load.mapped().read);
+  });
+}
+
+void OriginProcess::RefuseLoad(DiskLoadId id) {
+  if (const auto load = loads_.extract(id))
+    Send(load.mapped().socket, ReadReplyMessage{load.mapped().read, ReadStatus::kUnavailable});
 }
 
 void OriginProcess::SendReply(RelayConnectionId connection, const RangeRead& read) {

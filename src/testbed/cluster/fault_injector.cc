@@ -43,6 +43,10 @@ Result<FaultTarget> FaultInjector::ResolveTarget(const Fault& fault) {
 }
 
 Status FaultInjector::ApplyFault(const Fault& fault, const FaultTarget& target) {
+  if (target.kind == FaultTargetKind::kDisk) {
+    return cluster_.GetNode(target.nodes.front())
+        .SetDiskRate(fault.capacity->ScaleBy(cluster_.config().byte_scale));
+  }
   if (IsNetworkAction(fault.action)) WL_RETURN_IF_ERROR(ApplyToNetwork(fault, target));
   if (fault.action == FaultAction::kRestart) {
     // The nodes of a group go down together.

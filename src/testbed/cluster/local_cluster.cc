@@ -139,6 +139,7 @@ Status LocalCluster::StartNodes() {
     slots.push_back({emulator.name, &emulator});
   }
   for (const auto& [role, node, ports] : slots) {
+    const auto origin = FindConfigEntry(config().origins, "origin", node->name);
     NodeProcess& process = nodes_.emplace_back(NodeProcessOptions{
         .role = std::string(role),
         .name = node->name,
@@ -148,7 +149,9 @@ Status LocalCluster::StartNodes() {
         .log_file = options_.log_directory / (node->name + ".log"),
         .network_namespace_descriptor =
             network() != nullptr ? network()->GetNamespaceDescriptor(node->name) : -1,
-        .has_adjustable_clock = options_.adjustable_clock_nodes.contains(node->name)});
+        .has_adjustable_clock = options_.adjustable_clock_nodes.contains(node->name),
+        .disk_rate =
+            origin ? std::optional((*origin)->emulated_disk_rate.value_or(Rate())) : std::nullopt});
     WL_RETURN_IF_ERROR(process.StartProcess());
   }
   return {};

@@ -65,6 +65,11 @@ Status NodeProcess::StartProcess(RestartDisk disk) {
   ProcessOptions options{.arguments = {role(), "--config", options_.config_file, "--name", name()},
                          .network_namespace_descriptor = options_.network_namespace_descriptor};
   WL_ASSIGN_OR_RETURN(options.environment, MakeEnvironment());
+  if (options_.disk_rate) {
+    WL_RETURN_IF_ERROR(SetDiskRate(*options_.disk_rate));
+    options.environment.push_back(
+        fmt::format("{}={}", kEmulatedDiskVariable, GetSiblingPath(".disk").string()));
+  }
   WL_ASSIGN_OR_RETURN(ChildProcess process, StartSubcommand(std::move(options), options_.log_file));
   process_.emplace(std::move(process));
   is_expected_to_run_ = true;
@@ -141,6 +146,16 @@ Result<std::vector<std::string>> NodeProcess::MakeEnvironment() const {
                                   "FAKETIME_TIMESTAMP_FILE=" + clock_file.string(),
                                   "FAKETIME_CACHE_DURATION=1", "FAKETIME_DONT_FAKE_MONOTONIC=1",
                                   "FAKETIME_FORCE_MONOTONIC_FIX=0"};
+}
+
+// The origin has mapped the file, so it is written in place.
+Status NodeProcess::SetDiskRate(Rate rate) {
+  options_.disk_rate = rate;
+  WL_ASSIGN_OR_RETURN(const FileDescriptor file,
+                      OpenFile(GetSiblingPath(".disk"), O_WRONLY | O_CREAT));
+  const int64_t rate_bps = rate.count();
+  if (::pwrite(file.get(), &rate_bps, sizeof(rate_bps), 0) == sizeof(rate_bps)) return {};
+  return MakeSystemError(fmt::format("set the disk rate of {}", name()));
 }
 
 Status NodeProcess::SetClockOffset(Duration offset) const {

@@ -26,6 +26,7 @@ struct NodeProcessOptions {
   std::filesystem::path log_file;
   int network_namespace_descriptor = -1;
   bool has_adjustable_clock = false;  // Preloads libfaketime, which slows each clock reading.
+  std::optional<Rate> disk_rate;      // Only of an origin. 0: its disk is not emulated.
 };
 
 // One node of a local cluster, with its descendants (a store's etcd), and the faults that need no
@@ -53,6 +54,8 @@ class NodeProcess {
   // Copies the data directory for RestartDisk::kOld, unless there is a copy already.
   Status SaveOldDisk();
   Status SetDiskFull(bool is_full);
+  // Only for an origin. The rate outlasts a restart.
+  Status SetDiskRate(Rate rate);
   Status SetClockOffset(Duration offset) const;
 
  private:

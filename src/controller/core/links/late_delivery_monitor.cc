@@ -110,6 +110,12 @@ bool LateDeliveryMonitor::IsNodeCongested(NodeIndex node) const {
   const NodeEntry& entry = context_.nodes[node];
   if (entry.large_drop_time > context_.ledger_time() - kDropBacklogTime) return true;
   const pb::NodeCapacity capacity = sessions_.GetReportedCapacity(node);
+  // Reads wait for the disk, or it is being tested after a slow read.
+  if (const pb::LinkCapacity& disk = capacity.disk();
+      disk.measured_bps() < disk.limit_bps() ||
+      (IsLimitedByDisk(capacity) && Duration(disk.queue_delay_us()) > kBatchCycle / 2)) {
+    return true;
+  }
   // A relay's requests and acknowledgements wait in the queue of its egress.
   for (const pb::LinkCapacity* link : {&capacity.egress(), &capacity.ingress()}) {
     if (Duration(link->queue_delay_us()) > kBatchCycle / 2 ||

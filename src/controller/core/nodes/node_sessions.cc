@@ -129,10 +129,13 @@ void NodeSessions::UpdateCapacity(NodeIndex node, const pb::NodeCapacity& capaci
   pb::NodeCapacity& reported = sessions_[node].capacity;
   *reported.mutable_egress() = capacity.egress();
   *reported.mutable_ingress() = capacity.ingress();
+  if (capacity.has_disk()) *reported.mutable_disk() = capacity.disk();
   reported.set_used_buffer_bytes(capacity.used_buffer_bytes());
   // Versions restart with the node, so the rates are compared.
   const pb::NodeRecord& current = context_.nodes[node].record;
   if (!HaveSameRates(current.capacity().egress(), capacity.egress()) ||
+      !HaveSameRates(current.capacity().disk(), capacity.disk()) ||
+      current.capacity().disk().nominal_bps() != capacity.disk().nominal_bps() ||
       !HaveSameRates(current.capacity().ingress(), capacity.ingress())) {
     PutCapacity(current, capacity);
   }
@@ -143,7 +146,8 @@ void NodeSessions::HandleForwardedCapacity(const pb::ForwardedCapacity& forwarde
   const std::optional<NodeIndex> node = context_.nodes.FindNode(forwarded.node());
   if (!node) return;
   const pb::NodeCapacity& current = context_.nodes[*node].record.capacity();
-  if (forwarded.capacity().egress().limit_bps() < current.egress().limit_bps() ||
+  if (ComputeSendingCapacity(forwarded.capacity()).limit_bps() <
+          ComputeSendingCapacity(current).limit_bps() ||
       forwarded.capacity().ingress().limit_bps() < current.ingress().limit_bps()) {
     UpdateCapacity(*node, forwarded.capacity());
   }

@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include "base/check.h"
+#include "capacity/link_rates.h"
 #include "protocol/timing.h"
 
 namespace wavelength {
@@ -57,7 +58,7 @@ NodeDescription NodeEntry::DescribeNode() const {
       .role = record.hello().role(),
       .region = record.hello().region(),
       .buffer_size = Bytes(record.hello().buffer_bytes()),
-      .egress = ComputeLinkBudget(record.capacity().egress(), settings.egress_cap,
+      .egress = ComputeLinkBudget(ComputeSendingCapacity(record.capacity()), settings.egress_cap,
                                   record.share_ppm(), other_shards_load, kMaxEgressQueueDelay),
       .ingress =
           ComputeLinkBudget(record.capacity().ingress(), settings.ingress_cap, record.share_ppm(),
@@ -66,7 +67,10 @@ NodeDescription NodeEntry::DescribeNode() const {
       .site = record.hello().site().empty() ? site : record.hello().site(),
       .is_removed = IsRemoved(),
       .max_down_time = GetMaxDownTime(),
-      .failure_domain = record.hello().failure_domain()};
+      .failure_domain = record.hello().failure_domain(),
+      // The changes that a node's failure forces name its egress.
+      .is_limited_by_disk =
+          reachability == NodeAvailability::kUp && IsLimitedByDisk(record.capacity())};
   // A node that does not answer cannot report a drop.
   if (reachability != NodeAvailability::kUp || is_capacity_outdated)
     description.egress.withheld = description.egress.measured;
@@ -88,7 +92,8 @@ void NodeTable::PutRecord(const pb::NodeRecord& record, LedgerTime now) {
   }
   NodeEntry& node = nodes_[record.index()];
   const pb::NodeCapacity& former = node.record.capacity();
-  if (IsLargeDrop(former.egress().limit_bps(), record.capacity().egress().limit_bps()) ||
+  if (IsLargeDrop(ComputeSendingCapacity(former).limit_bps(),
+                  ComputeSendingCapacity(record.capacity()).limit_bps()) ||
       IsLargeDrop(former.ingress().limit_bps(), record.capacity().ingress().limit_bps())) {
     node.large_drop_time = now;
   }
@@ -143,7 +148,7 @@ std::optional<ResourceId> NodeTable::FindLink(std::string_view name) const {
   if (!node) return std::nullopt;
   const ResourceId egress{*node, ResourceKind::kEgress};
   const ResourceId ingress{*node, ResourceKind::kIngress};
-  if (name == FormatResource(egress)) return egress;
+  if (name == FormatResourceName(nodes_[*node].name(), egress.kind)) return egress;
   if (name == FormatResource(ingress) && nodes_[*node].is_relay()) return ingress;
   return std::nullopt;
 }

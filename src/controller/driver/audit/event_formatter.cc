@@ -31,6 +31,10 @@ json::object DescribeNodeRecord(const pb::NodeRecord& node) {
                            {"share", node.share_ppm() / 1e6},
                            {"egress_measured_bps", node.capacity().egress().measured_bps()},
                            {"egress_limit_bps", node.capacity().egress().limit_bps()}};
+  if (node.capacity().disk().nominal_bps() > 0) {
+    description["disk_measured_bps"] = node.capacity().disk().measured_bps();
+    description["disk_limit_bps"] = node.capacity().disk().limit_bps();
+  }
   if (node.hello().role() == pb::ROLE_RELAY) {
     description["ingress_measured_bps"] = node.capacity().ingress().measured_bps();
     description["ingress_limit_bps"] = node.capacity().ingress().limit_bps();

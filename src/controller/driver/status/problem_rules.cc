@@ -7,6 +7,8 @@ namespace {
 
 // A large service always has some viewers whose own connections stall.
 constexpr double kMinStalledFraction = 0.01;
+// Of the limit. Admission refuses the larger streams from about here on.
+constexpr double kMinFullDiskFraction = 0.8;
 
 void AppendViewers(const pb::AffectedViewers& viewers, ClusterProblem& problem) {
   for (const auto& [stream_id, entry] : viewers.by_stream()) {
@@ -35,7 +37,8 @@ class ProblemFinder {
     for (const ControlNodeStatus& node : report_.control_nodes) CheckControlNode(node);
     for (const NodeStatus& node : status_.nodes) CheckDataNode(node);
     VisitResources(status_, [&](const ResourceStatus& resource, const NodeStatus* node) {
-      if (!node || node->is_responsive()) CheckResource(resource);
+      if (node && !node->is_responsive()) return;
+      resource.kind == ResourceKind::kDisk ? CheckDisk(resource, *node) : CheckResource(resource);
     });
     for (const std::string& name : report_.unregistered_nodes) {
       AddFailure("node_unregistered", name, "configured, but never connected");
@@ -144,6 +147,22 @@ class ProblemFinder {
     if (resource.usage.reserved > resource.limit) {
       AddCurrentViewers(resource, AddFailure("overcommitted", resource.name, "overcommitted"));
     }
+  }
+
+  // A disk that is as fast as its origin's egress constrains nothing.
+  void CheckDisk(const ResourceStatus& disk, const NodeStatus& node) {
+    if (disk.limit >= node.egress().limit) return;
+    if (HasDropped(disk)) {
+      AddChangedViewers(AddFailure("disk_slowed", disk.name, DescribeDrop(disk)));
+    } else if (Rate(disk.GetDemand()) >= Rate(disk.limit).ScaleBy(kMinFullDiskFraction)) {
+      AddChangedViewers(
+          AddWarning("disk_saturated", disk.name,
+                     fmt::format("the disk limits the origin to {}, although its egress carries {}",
+                                 FormatRate(Rate(disk.whole_link.limit_bps())),
+                                 FormatRate(Rate(node.egress().whole_link.limit_bps())))));
+    }
+    if (disk.usage.reserved > disk.limit)
+      AddCurrentViewers(disk, AddFailure("overcommitted", disk.name, "overcommitted"));
   }
 
   // If every origin has failed, each is a problem already.
