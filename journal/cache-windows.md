@@ -96,7 +96,7 @@ Real processes on `regional`, with a relay kill and a 40% drop of another relay'
 ## Renditions of small buffers
 
 A copy had only the top and the lowest rendition, so an audience in between was not cached. `AudienceIndex` and `DemandEstimator` now count by the viewer's best rendition, and
-each rendition of a cohort is a demand of its own. They share the title's span, and so the lowest fill. With 12,000 viewers of 1, 2 and 8 MiB on 30 relays, refusals fell from 32% to 18%,
+each rendition of a cohort is a demand of its own. They share the title's span, and so the lowest fill. With 12,000 viewers of 1, 2 and 8 MiB on 30 relays, refusals fell from 32% to 19%,
 and moved from the origins to the relays' floor limit, which all relays then reach.
 
 ## Catching up
@@ -111,7 +111,7 @@ and at their least speed they already took the floor limit, so few were accelera
 | Each cohort's first window before any second one | 97.7% |
 | With [varying sizes](window-memory.md), a rate of 4, 2 and 1 times the present size in 20 s | 95.9, 97.2 and 98.2% |
 
-We expected faster windows to help. They did not, probably because the link's rate is the same and more slow windows overshoot less; we did not trace it.
+We expected faster windows to help, and did not trace why they do not.
 
 ## Remaining steps
 

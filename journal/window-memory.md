@@ -38,7 +38,16 @@ One `plan` run each. The tenth is one region with a tenth of the load and of the
 Two more attempts failed. A displacement whenever a joinable cohort lacks egress gave 6.1% instead of 4.5%. Without the copies of 1.5 slots, varying sizes gave 20.2% instead of 13.4%.
 The constants were chosen on the case with two titles, and neighboring values differ by several points, so it is no longer an untuned case.
 
+| Made up after the tuning: not admitted | Before | After |
+|---|---|---|
+| Three titles of 100 to 167 minutes take 8,000 plays | 40.5% | 1.4% |
+| Two premieres in a catalog of 60, two regions, clients of 2, 4 and 32 MiB | 11.5% | 0.7% |
+| 240 plays, 60% from bookmarks, on origins of 100 Mb/s and relays of 512 MiB; not traced | 37.1% | 36.7% |
+
+The last case also ran on real processes with a relay kill: 52 failovers, and no violation.
+
 ## Open
 
-- The head of a window now stays near its least offset, where it used to run minutes ahead in quiet scenes. A late fill therefore affects its readers sooner.
+- `CacheOccupancy::ComputePeakSize` copies and extends a relay's sums for each candidate. That was 15% of a short profile of the evening, in a build at `-O1`.
+- If the ledger time omits an outage of over 16 s, the windows from before it reach their peaks earlier than reserved.- The head of a window now stays near its least offset, where it used to run minutes ahead in quiet scenes. A late fill therefore affects its readers sooner.
 - A stream that finds neither a second copy nor origin spare has no backup, and makes no claim on the origin.
