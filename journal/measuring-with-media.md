@@ -243,8 +243,8 @@ benchmarks/drop_matrix --network regional --jobs 3 steady_profile    # ten minut
 ```
 
 1. Run both matrices whole on an idle machine.
-2. Slow start: let the package set `initcwnd 40`, or grow the window with filler while the relay waits for the decision, which gains one round trip.
-3. A limit that is 3 to 5% too high is never corrected, because a measurement of 500 ms cannot show so small a drop.
+2. Slow start: [filler](slow-start-filler.md) has since gained one round trip.
+3. A limit that is 3 to 5% too high [is now corrected](starved-hosts.md#a-limit-that-is-too-high).
 4. The `capacity` thread takes about 2% of a core in every node, half of it in the kernel, for 50 wakeups and 100 datagrams a second. No function has over 4% of that, so only fewer slots would lower it.
 5. With all nodes running for 4 ms of every 200, no node's link got a limit, but the leader still logged 119 changes for a drop, presumably from late delivery. That case of `test_cpu_shortage.py` remains an expected failure.
 6. A policer with a large bucket passes proofs, and a shared link has no loss signal. A route that grows by over 20 ms on all paths can look like a drop.

@@ -71,4 +71,57 @@ Slots of 60 ms on quiet nodes would cut the rest by up to two thirds, but would 
 ## A limit that is too high
 
 One measurement of 200 ms errs by up to 3.6%. Lowering every estimate would waste that much on all dropped links. In three recorded drops, the slots between two timestamps of 8 ms or more added up to -2.0, -0.1 and 0.0% of the true rate, and those of 3 ms to -5.6, -1.7 and -5.3%.
-So slots count from 10 ms, and replace the limit once 600 ms of them are 2.5% below it. The first version also fired in the first slots of a second drop, and so now needs the last three slots to agree.
+So slots count from 10 ms, and replace the limit once 600 ms of them are 2.5% below it. The first version also fired in the first slots of a second drop, and so now needs the last three slots to agree. Afterwards the black-box test of a drop on a full link passed 15 of 15 runs, one of them with a correction. That is too few to show the end of a failure in 40.
+
+## The drop matrix on real processes
+
+`profile`, seed 1, `regional`, four cores of a machine that was compiling, almost no steal. Cells are detection/clearing in seconds and the estimate's error. Bold ones missed a target. A is the first build, in which late wakeups
+counted like steal. B and C have the correction of limits, and D also the rules for wide links. A to C ran two clusters at a time, and D one. In every run with stalls, the load processes were at least 0.37 s late.
+
+| Case | A | B | C | D |
+|---|---|---|---|---|
+| `both_directions` |  |  | **0.57/0.57, 5.7%; 1064 stalls; 3 changes** | 0.50/0.54, 3.3% |
+| `declared_downlink` |  |  | 0.36/0.64, 1.9% |  |
+| `declared_drop` | 0.32/0.45, 0.2% |  | **0.38/1.25, 3.5%; 3 changes** | 0.34/0.45, 1.2% |
+| `declared_one_path` | No excess, 2.1% |  |  |  |
+| `declared_overlapping` | 0.56/0.85, 2.6% |  | 0.53/0.64, 3.2% |  |
+| `declared_takeover` |  |  | 0.32/0.61, 1.1% |  |
+| `declared_two_shards` |  |  | 0.38/0.63, 2.6% |  |
+| `declared_two_sites` | 0.33/0.47, 0.8% |  | 0.32/0.45, 1.7% |  |
+| `egress3_drop` | 0.44/0.51, 3.0% | 0.42/0.47, 2.3% |  |  |
+| `egress3_idle_drop` | **No excess, 4.2%; 125 stalls** |  | **No excess, 7.3%; 396 stalls** | No excess, 16.5% |
+| `egress3_new_streams` |  | 0.43/0.50, 2.7% |  |  |
+| `egress3_takeover` |  |  | 0.39/0.54, 1.1% |  |
+| `egress3_two_drops` | 0.40/0.49, 3.2% | 0.50/0.55, 2.3% |  |  |
+| `ingress3_drop` | 0.49/0.55, 0.4% | 0.44/0.51, 0.4% |  |  |
+| `ingress3_idle_drop` | No excess, 0.0% |  | **No excess, 0.0%; 267 stalls** | No excess, 0.2% |
+| `ingress3_new_streams` |  | 0.45/0.50, 0.1% |  |  |
+| `ingress3_takeover` |  |  | 0.46/0.67, 0.2% |  |
+| `ingress3_two_drops` | 0.46/0.52, 0.3% | 0.40/0.47, 0.1% |  |  |
+| `origin1_drop` | 0.36/0.44, 0.1% | 0.34/0.46, 0.4% |  |  |
+| `origin1_idle_drop` | No excess, 0.1% |  | No excess, 0.4% |  |
+| `origin1_new_streams` |  | 0.47/0.55, 1.2% |  |  |
+| `origin1_takeover` |  |  | 0.34/0.64, 0.1% |  |
+| `origin1_two_drops` | **0.43/0.49, 0.0%; 3 changes** | **0.40/0.47, 0.0%; 3 changes** |  | 0.52/0.58, 0.3% |
+| `origin3_drop` | 0.42/0.48, 1.4% | 0.40/0.44, 0.5% |  |  |
+| `origin3_idle_drop` | No excess, 0.6% |  | No excess, 3.1% |  |
+| `origin3_new_streams` |  | 0.49/0.55, 0.5% |  |  |
+| `origin3_takeover` |  |  | 0.37/0.51, 2.2% |  |
+| `origin3_two_drops` | 0.39/0.44, 1.1% | 0.46/0.52, 0.7% |  |  |
+| `undeclared_downlink` |  |  | 0.52/0.77, 4.1% |  |
+| `undeclared_drop` | 0.41/0.54, 0.3% |  | 0.38/0.57, 0.2% |  |
+| `undeclared_one_path` | **0.77/4.16, 4.0%; 771 stalls; 3 changes** |  |  |  |
+| `undeclared_overlapping` | **12.69/13.79, 64.1%; 35 stalls** |  | **0.41/2.33, 8.0%** | **0.66/0.75, 9.5%** |
+| `undeclared_takeover` |  |  | 0.37/0.65, 2.2% |  |
+| `undeclared_two_shards` |  |  | 0.35/0.52, 2.6% |  |
+| `undeclared_two_sites` | 0.35/0.46, 3.3% |  | 0.36/0.49, 2.6% |  |
+
+Between A and B, `undeclared_overlapping` also had 0.60 s and 4.4%, and with seed 2, 0.52 s and **7.7%**. Three cases beside eight busy loops admitted too few viewers to test anything. The runs with three clusters are in [the options](#options).
+The other cases, `peak` and `rural` did not run.
+
+## Remaining work
+
+1. Repeat the site's drop on separate machines, with the leader's slots.
+2. A process that delays packets and waits for a CPU, such as `bench`'s delay line, shows no steal. With `half_of_relays_fail` on four overloaded cores, one ingress and one shared link still got false limits.
+3. Nodes that run for 20 ms of every 100 still do not clear a shared link's drop in 2 s.
+4. The estimate behind a second queue is still up to 10% off, and that of an idle relay's egress up to 17%.

@@ -90,9 +90,9 @@ std::optional<TimestampExchange::PathDelays> TimestampExchange::HandleReply(
   // The round trip does not depend on the offset of the clocks, which a restart of the peer
   // changes.
   const Duration total = peer.round_trip_filter.AddSample(outbound + inbound, arrival_time);
-  const PathDelays delays{peer.hello.region(),
-                          std::min(peer.outbound_filter.AddSample(outbound, arrival_time), total),
-                          std::min(peer.inbound_filter.AddSample(inbound, arrival_time), total)};
+  PathDelays delays{peer.hello.region(),
+                    std::min(peer.outbound_filter.AddSample(outbound, arrival_time), total),
+                    std::min(peer.inbound_filter.AddSample(inbound, arrival_time), total)};
   if (const auto region = region_rotations_.find(delays.region); region != region_rotations_.end())
     region->second.has_queue = delays.outbound >= kMinQueueDelay;
   return delays;
