@@ -34,7 +34,7 @@ paths:
                 viewer: {type: [string, integer], maxLength: 256}
                 stock_player: {type: boolean}
                 format: {enum: [ts, hls, dash], default: ts}
-                window_s: {type: number, minimum: 8, default: 10}
+                window_s: {type: number, minimum: 8, default: 28}
                 replaces_stream: {type: string}
                 sequence: {type: integer, minimum: 0}
       responses:
@@ -196,7 +196,7 @@ paths:
         - $ref: "#/components/parameters/id"
         - {name: region, in: query, schema: {type: string}}
         - {name: buffer_bytes, in: query, schema: {type: integer, default: 4194304}}
-        - {name: window_s, in: query, schema: {type: number, minimum: 8, default: 10}}
+        - {name: window_s, in: query, schema: {type: number, minimum: 8, default: 28}}
         - {name: position_s, in: query, schema: {type: number}}
         - {name: max_rate_bps, in: query, schema: {type: integer}}
         - {name: max_wait_s, in: query, schema: {type: number}}
@@ -215,7 +215,7 @@ paths:
         - $ref: "#/components/parameters/id"
         - {name: region, in: query, schema: {type: string}}
         - {name: buffer_bytes, in: query, schema: {type: integer, default: 4194304}}
-        - {name: window_s, in: query, schema: {type: number, minimum: 8, default: 10}}
+        - {name: window_s, in: query, schema: {type: number, minimum: 8, default: 28}}
         - {name: position_s, in: query, schema: {type: number}}
         - {name: max_rate_bps, in: query, schema: {type: integer}}
         - {name: max_wait_s, in: query, schema: {type: number}}
@@ -729,6 +729,7 @@ components:
         closure: {type: string, description: Why it takes no new streams at present}
         shard_count: {type: integer}
         stream_count: {type: integer}
+        redirected_player_count: {type: integer, description: Segment players whose requests a relay redirects}
         unprotected_count: {type: integer}
         forecast_interval_s: {type: number}
         history:

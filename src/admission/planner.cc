@@ -390,6 +390,12 @@ void Planner::SetGuardMargin(StreamId id, Duration margin) {
   components_->streams.GetEntry(id).stream->guard_margin = margin;
 }
 
+Duration Planner::LimitSegmentWindow(StreamId id, Duration max_window) {
+  PlannedStream& stream = *components_->streams.GetEntry(id).stream;
+  stream.segment_window = std::min(stream.segment_window, max_window);
+  return ComputeFullBufferTime(stream);
+}
+
 Duration Planner::EstimateBufferedTime(const StreamProgress& progress, LedgerTime now) const {
   const PlannedStream& stream = components_->streams.Get(progress.stream_id);
   return wavelength::EstimateBufferedTime(stream.ladder, ResolvePosition(stream, progress, now));
@@ -568,7 +574,6 @@ StreamSummary Planner::SummarizeStream(StreamId id) const {
       .cannot_reconnect = stream.cannot_reconnect,
       .is_segmented = stream.segment_window > 0s,
       .is_dash = stream.is_dash,
-      .full_buffer_time = ComputeFullBufferTime(stream),
       .startup_delay = reservation.startup_delay,
       .guard_margin = stream.guard_margin,
       .first_frame_index = stream.first_keyframe.frame_index,

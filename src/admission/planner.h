@@ -75,6 +75,8 @@ class Planner {
                              LedgerTime now);
   // Applies to the stream's later plans, and enters the log with the next one.
   void SetGuardMargin(StreamId id, Duration margin);
+  // Lowers the window of a segment player for its later plans. Returns ComputeFullBufferTime.
+  Duration LimitSegmentWindow(StreamId id, Duration max_window);
   // The video that the client holds at `progress`.
   Duration EstimateBufferedTime(const StreamProgress& progress, LedgerTime now) const;
   StreamChange PauseStream(const StreamProgress& progress, LedgerTime now);  // Stores the position.

@@ -36,8 +36,8 @@ Duration ComputeSegmentLead(RenditionLadder ladder) {
 std::optional<Refusal> CheckSegmentDuration(const PlannedStream& stream) {
   if (stream.segment_window == 0s) return std::nullopt;
   const Duration duration = stream.segment_lead - kPlayerRetryDelay;
-  // A player with the default window requests one more segment, however long that is.
-  const Duration limit = stream.segment_window >= kDefaultSegmentWindow
+  // A player with at least kShortSegmentWindow requests one more segment, however long that is.
+  const Duration limit = stream.segment_window >= kShortSegmentWindow
                              ? kMaxSegmentDuration
                              : stream.segment_window - kPlayerRetryDelay - kFullGuardTime;
   if (duration <= limit) return std::nullopt;

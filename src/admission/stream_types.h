@@ -102,7 +102,6 @@ struct StreamSummary {
   bool cannot_reconnect = false;  // As in pb::StreamRequest.
   bool is_segmented = false;      // Its request has a segment_window_us.
   bool is_dash = false;           // As in pb::StreamRequest.
-  Duration full_buffer_time{};    // See ComputeFullBufferTime.
   Duration startup_delay{};
   Duration guard_margin{};
   uint32_t first_frame_index = 0;

@@ -50,6 +50,8 @@ AuditedState ExtractState(const pb::StreamRecord& record, Duration time,
   AuditedState state{time, record.generation(), record.cause(), reservation.state()};
   if (reservation.has_path()) {
     state.relay = node_names[reservation.path().relay()];
+    if (reservation.request().segment_window_us() > 0 && reservation.path().has_backup_relay())
+      state.redirecting_relay = node_names[reservation.path().backup_relay()];
     state.origin = node_names[reservation.path().origin()];
   }
   for (const pb::Splice& splice : reservation.splices()) {

@@ -28,7 +28,8 @@ struct AuditedState {
   std::string_view region;
   bool is_cached = false;
   bool is_segmented = false;
-  bool is_replaced = false;  // It ends the stream for another play of its viewer.
+  std::string_view redirecting_relay;  // The backup relay of a segment player, if any.
+  bool is_replaced = false;            // It ends the stream for another play of its viewer.
 };
 
 // The states of each stream in log order. Names point into the history.

@@ -3,7 +3,6 @@
 #include <algorithm>
 
 #include "media/position_track.h"
-#include "protocol/segments.h"
 
 namespace wavelength {
 
@@ -11,12 +10,11 @@ using enum ViewerEventKind;
 
 namespace {
 
-// A relay learns how far ahead a player loads the position track only within this playing time,
-// and a new plan takes as long to gain the guard time for a skip that is detected late.
+// The limits of docs/hls.md. A relay learns how far ahead a player loads the position track only
+// within this playing time.
 constexpr Duration kSkipCalibrationTime = 6s;
-// The position track shows a position only to one segment, and a relay ignores 1.2 s of jitter. A
-// shorter skip may be detected only with the track's next request.
-constexpr Duration kMinImmediateSkipDistance = kPositionSegmentDuration + 1200ms;
+// Until a skip has a new plan: the track's next request, the open video request, and the plan.
+constexpr Duration kSkipDetectionTime = 2 * kPositionSegmentDuration;
 
 }  // namespace
 
@@ -31,8 +29,10 @@ void SegmentPlayout::MoveTo(Duration position) {
       std::upper_bound(times.begin() + 1, times.end() - 1, position) - times.begin() - 1;
   position_ = position;
   next_frame_index_.reset();
+  next_position_index_ = 0;
   skip_segment_index_.reset();
-  played_time_ = skip_played_time_ = undetectable_distance_ = 0s;
+  played_time_ = excused_wait_ = 0s;
+  excuse_end_time_ = Duration::max();
   unplayed_segments_.clear();
 }
 
@@ -47,23 +47,26 @@ bool SegmentPlayout::Seek(Duration position, Duration now) {
   RecordEvent(kSeekStarted, now, is_skip);
   awaited_start_ = {kSeekCompleted, now};
   is_paused_ = false;
+  const Duration distance = position - position_;
   if (!is_skip) {
+    const uint32_t former_index = next_segment_index_;
     MoveTo(position);
+    // The relay may have sent all of the former segment, and then sees a consecutive request.
+    if (next_segment_index_ == former_index + 1) excused_wait_ = distance;
     return true;
   }
-  if (!IsSkipDetectable(position)) undetectable_distance_ += position - position_;
-  skip_played_time_ = played_time_;
+  const bool is_detectable =
+      options_.player.signal != PositionSignal::kNone && played_time_ >= kSkipCalibrationTime;
+  // A skip that a relay may miss altogether does not end the excuse of an earlier one.
+  const bool is_lasting = excused_wait_ > 0s && excuse_end_time_ == Duration::max() &&
+                          distance < kPositionSegmentDuration;
+  excuse_end_time_ =
+      is_detectable && !is_lasting ? played_time_ + kSkipDetectionTime : Duration::max();
+  excused_wait_ += distance;
   position_ = position;
   skip_segment_index_ = next_segment_index_;
   StartIfBuffered(now);
   return false;
-}
-
-// These are the limits that docs/hls.md states.
-bool SegmentPlayout::IsSkipDetectable(Duration position) const {
-  const bool is_short = position - position_ < kMinImmediateSkipDistance;
-  return played_time_ - (is_short ? skip_played_time_ : 0s) >= kSkipCalibrationTime &&
-         position + kDefaultSegmentWindow < options_.segment_times.back();
 }
 
 void SegmentPlayout::SetPaused(bool is_paused, Duration now) {
@@ -157,10 +160,11 @@ void SegmentPlayout::StartIfBuffered(Duration now) {
 
 Duration SegmentPlayout::Advance(Duration now) {
   const Duration elapsed = now - std::exchange(advance_time_, now);
-  if (awaited_start_ && awaited_start_->follows_undetectable_skip) ContinueSkipWait(elapsed, now);
+  if (awaited_start_ && awaited_start_->is_excused) ContinueSkipWait(elapsed, now);
   if (!is_playing()) return Duration::max();
   position_ += elapsed;
   played_time_ += elapsed;
+  if (played_time_ > excuse_end_time_) excused_wait_ = 0s;
   while (!unplayed_segments_.empty() && unplayed_segments_[0].start_time <= position_) {
     const BufferedSegment segment = unplayed_segments_[0];
     unplayed_segments_.erase(unplayed_segments_.begin());
@@ -172,7 +176,7 @@ Duration SegmentPlayout::Advance(Duration now) {
   if (position_ < GetBufferEnd()) {
     Duration next_position =
         unplayed_segments_.empty() ? GetBufferEnd() : unplayed_segments_[0].start_time;
-    if (const Duration request_position = GetBufferEnd() - options_.window;
+    if (const Duration request_position = GetBufferEnd() - options_.player.window;
         request_position > position_) {
       next_position = std::min(next_position, request_position);
     }
@@ -183,7 +187,7 @@ Duration SegmentPlayout::Advance(Duration now) {
     is_finished_ = true;
     RecordEvent(kEnded, end_time, 0, "finished");
   } else if (const bool is_first_wait = skip_segment_index_ == next_segment_index_;
-             !is_suspended_ && (is_first_wait || undetectable_distance_ > 0s)) {
+             !is_suspended_ && (is_first_wait || excused_wait_ > 0s)) {
     RecordEvent(kSeekStarted, end_time, /*value=*/1);
     awaited_start_ = {kSeekCompleted, end_time, !is_first_wait};
     if (!is_first_wait) ContinueSkipWait(now - end_time, now);
@@ -196,14 +200,42 @@ Duration SegmentPlayout::Advance(Duration now) {
 
 void SegmentPlayout::ContinueSkipWait(Duration elapsed, Duration now) {
   if (is_paused_ || is_finished_ || is_suspended_) return;
-  undetectable_distance_ -= elapsed;
-  if (undetectable_distance_ >= 0s) return;
+  excused_wait_ -= elapsed;
+  if (excused_wait_ >= 0s) return;
   awaited_start_ = {kStallEnded};
-  RecordEvent(kStalled, now + std::exchange(undetectable_distance_, 0s), *next_frame_index_);
+  RecordEvent(kStalled, now + std::exchange(excused_wait_, 0s), *next_frame_index_);
+}
+
+uint32_t SegmentPlayout::GetPositionIndex() const {
+  return std::max(next_position_index_,
+                  static_cast<uint32_t>(position_ / kPositionSegmentDuration));
+}
+
+Duration SegmentPlayout::GetPositionRequestDelay() const {
+  if (is_finished_ || options_.player.signal != PositionSignal::kPositionTrack)
+    return Duration::max();
+  const Duration time = kPositionSegmentDuration * GetPositionIndex();
+  const Duration delay = time - position_ - options_.player.window;
+  if (delay <= 0s) return 0s;
+  return is_playing() ? delay : Duration::max();
+}
+
+uint32_t SegmentPlayout::TakePositionIndex() {
+  const uint32_t index = GetPositionIndex();
+  next_position_index_ = index + 1;
+  return index;
+}
+
+std::optional<ClientMediaData> SegmentPlayout::GetClientData() const {
+  if (options_.player.signal != PositionSignal::kCmcd) return std::nullopt;
+  return ClientMediaData{
+      .buffer_length = std::max(GetBufferEnd() - position_, 0us),
+      .object_duration = options_.segment_times[next_segment_index_ + 1] - GetBufferEnd(),
+      .is_waiting = awaited_start_.has_value()};
 }
 
 bool SegmentPlayout::NeedsSegment() const {
-  return !is_finished_ && !HasLastSegment() && GetBufferEnd() - position_ <= options_.window;
+  return !is_finished_ && !HasLastSegment() && GetBufferEnd() - position_ <= options_.player.window;
 }
 
 void SegmentPlayout::RecordEvent(ViewerEventKind kind, Duration time, int64_t value,

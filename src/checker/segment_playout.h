@@ -6,14 +6,26 @@
 
 #include "checker/viewer_event.h"
 #include "media/frame_parser.h"
+#include "protocol/cmcd.h"
 
 namespace wavelength {
 
 // hls.js repeats a failed request after this time.
 inline constexpr Duration kSegmentRetryDelay = 1s;
 
-// How far ahead a viewer's player requests segments: as Shaka Player or as hls.js does.
-inline Duration ChoosePlayerWindow(int64_t viewer) { return viewer % 2 == 0 ? 10s : 30s; }
+// What reveals a player's playout position to the cluster.
+enum class PositionSignal { kNone, kPositionTrack, kCmcd };
+
+struct PlayerModel {
+  Duration window{};  // It requests no segment that starts further ahead.
+  PositionSignal signal = PositionSignal::kNone;
+};
+
+// Half of the viewers have hls.js. The others have Shaka Player, and half of those with CMCD.
+inline PlayerModel ChoosePlayerModel(int64_t viewer) {
+  if (viewer % 2 == 1) return {30s, PositionSignal::kPositionTrack};
+  return {10s, viewer % 4 == 0 ? PositionSignal::kCmcd : PositionSignal::kNone};
+}
 
 // The buffer and the playout clock of a generated player that requests segments, modelled on
 // hls.js. It plays only complete segments. It starts on the first segment, or on the second if its
@@ -27,7 +39,7 @@ class SegmentPlayout {
     int64_t viewer = 0;
     StreamId stream_id = 0;
     std::vector<Duration> segment_times;  // When each segment starts, and then the title's end.
-    Duration window{};                    // It requests no segment that starts further ahead.
+    PlayerModel player;
     std::function<void(ViewerEvent)> record_event;
   };
 
@@ -51,6 +63,14 @@ class SegmentPlayout {
   // Moves the playout position. Returns when to call it again, or Duration::max().
   Duration Advance(Duration now);
 
+  // How long until the player requests its next segment of the position track, as of the last
+  // Advance: 0 if that is due, and Duration::max() if only a command can make it so.
+  Duration GetPositionRequestDelay() const;
+  // The index of that segment, which then counts as requested.
+  uint32_t TakePositionIndex();
+  // For the request of next_segment_index().
+  std::optional<ClientMediaData> GetClientData() const;
+
   uint32_t next_segment_index() const { return next_segment_index_; }
   // As of the last Advance.
   Duration position() const { return position_; }
@@ -70,7 +90,7 @@ class SegmentPlayout {
   struct AwaitedStart {
     ViewerEventKind kind;
     std::optional<Duration> request_time;
-    bool follows_undetectable_skip = false;
+    bool is_excused = false;  // It uses up excused_wait_.
   };
 
   Duration GetBufferEnd() const { return options_.segment_times[next_segment_index_]; }
@@ -78,13 +98,14 @@ class SegmentPlayout {
   void MoveTo(Duration position);
   void VerifyFrames(std::span<const ParsedFrame> frames, Duration now);
   void StartIfBuffered(Duration now);
-  bool IsSkipDetectable(Duration position) const;
+  uint32_t GetPositionIndex() const;
   void ContinueSkipWait(Duration elapsed, Duration now);
   void RecordEvent(ViewerEventKind kind, Duration time, int64_t value = 0, std::string detail = {},
                    Duration latency = {}) const;
 
   Options options_;
   uint32_t next_segment_index_ = 0;
+  uint32_t next_position_index_ = 0;
   std::optional<uint32_t> next_frame_index_;        // Absent until a playback's first segment.
   std::vector<BufferedSegment> unplayed_segments_;  // Their playout has not begun.
   Duration position_{};
@@ -93,11 +114,11 @@ class SegmentPlayout {
   // The segment that was next at the last skip. No server could have sent it sooner, so a wait for
   // it counts as a seek.
   std::optional<uint32_t> skip_segment_index_;
-  Duration played_time_{};       // Since the buffer was last discarded.
-  Duration skip_played_time_{};  // Its value at the last skip.
-  // The distance of the skips that the cluster cannot detect, less the waits that they have caused.
-  // Such waits count as seeks too.
-  Duration undetectable_distance_{};
+  Duration played_time_{};  // Since the buffer was last discarded.
+  // The distance of the skips that have no new plan yet, less the waits that they have caused. Such
+  // waits count as seeks too, until played_time_ reaches excuse_end_time_.
+  Duration excused_wait_{};
+  Duration excuse_end_time_{};
   int rendition_ = 0;
   std::string relay_;          // Of the present response, or else of the last.
   bool is_connected_ = false;  // kConnected is the last event about relay_.

@@ -167,7 +167,8 @@ class PlayChecker {
     }
     const ViewerEvent* stall = std::exchange(stall_, nullptr);
     if (stall == nullptr || is_slow_) return;
-    if (FindExcusingFailure(stall->time, time) != nullptr) {
+    if (FindExcusingFailure(stall->time, time) != nullptr ||
+        HasRedirectorFailed(stall->time, time)) {
       ++report_.failover_stall_count;
       return;
     }
@@ -195,6 +196,16 @@ class PlayChecker {
       }
     }
     return nullptr;
+  }
+
+  // The same for the relay that a segment player's manifest names first, which is on its path too.
+  bool HasRedirectorFailed(Duration start, Duration end) const {
+    const auto admission = std::ranges::find(states_, pb::STREAM_ADMITTED, &AuditedState::state);
+    return admission != states_.end() &&
+           std::ranges::any_of(history_.failures, [&](const NodeFailure& failure) {
+             return failure.node == admission->redirecting_relay && failure.start <= start &&
+                    end <= failure.start + kFailoverBound;
+           });
   }
 
   void HandleConnection(const ViewerEvent& event) {

@@ -53,6 +53,11 @@ Result<std::string> DescribeRemainingWork(ClusterClient& client, const SettingOp
         fill_count && *fill_count != 0) {
       return fmt::format("{} has {} cache fills", name, fill_count->as_int64());
     }
+    // Their manifests name other relays, which most players use during a restart.
+    if (const auto* player_count = node.as_object().if_contains("redirected_player_count");
+        player_count && *player_count != 0 && !options.is_for_restart) {
+      return fmt::format("{} redirects {} HLS or DASH players", name, player_count->as_int64());
+    }
   }
   if (options.is_for_restart) return std::string();
   // Absent for a relay.

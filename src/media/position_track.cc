@@ -2,8 +2,6 @@
 
 #include <fmt/format.h>
 
-#include <utility>
-
 #include "base/number_text.h"
 
 namespace wavelength {
@@ -17,13 +15,14 @@ constexpr Duration kTrackExtension = 640s;
 
 }  // namespace
 
+// Shaka Player would load a forced track too, but it stops if the relay of a text track fails.
 std::string FormatPositionTrackTag(std::string_view group_id, std::string_view media_playlist_url,
                                    Duration title_duration) {
   const std::string_view stream_url = media_playlist_url.substr(
       0, media_playlist_url.rfind('/', media_playlist_url.rfind('/') - 1));
   return fmt::format(
       "#EXT-X-MEDIA:TYPE=SUBTITLES,GROUP-ID=\"{}\",NAME=\"None\",LANGUAGE=\"und\",DEFAULT=YES,"
-      "AUTOSELECT=YES,FORCED=YES,URI=\"{}/position/{}?{}={}\"\n",
+      "AUTOSELECT=YES,URI=\"{}/position/{}?{}={}\"\n",
       group_id, stream_url, kPositionPlaylistName, kPositionDurationParameter,
       std::chrono::ceil<std::chrono::seconds>(title_duration).count());
 }
@@ -31,12 +30,11 @@ std::string FormatPositionTrackTag(std::string_view group_id, std::string_view m
 std::string FormatPositionPlaylist(Duration title_duration) {
   std::string text =
       fmt::format("#EXTM3U\n#EXT-X-VERSION:3\n#EXT-X-PLAYLIST-TYPE:VOD\n#EXT-X-TARGETDURATION:{}\n",
-                  kFirstPositionSegmentDuration / 1s);
-  for (Duration time{}; time < title_duration + kTrackExtension;) {
-    const auto index = static_cast<uint32_t>(time / kPositionSegmentDuration);
-    const Duration start_time = std::exchange(time, GetPositionSegmentEnd(index));
-    fmt::format_to(std::back_inserter(text), "#EXTINF:{},\n{}{}\n", (time - start_time) / 1s, index,
-                   kPositionSegmentExtension);
+                  kPositionSegmentDuration / 1s);
+  for (int index = 0; kPositionSegmentDuration * index < title_duration + kTrackExtension;
+       ++index) {
+    fmt::format_to(std::back_inserter(text), "#EXTINF:{},\n{}{}\n", kPositionSegmentDuration / 1s,
+                   index, kPositionSegmentExtension);
   }
   return text + "#EXT-X-ENDLIST\n";
 }

@@ -1,31 +1,23 @@
 #pragma once
 
-#include <algorithm>
 #include <optional>
 #include <string>
 #include <string_view>
 
 #include "base/units.h"
 
-// The position track is a forced subtitle track without cues. It is not paced, so a player requests
-// each of its segments when its playout position is a constant time before that segment. That
-// reveals the seeks which stay inside the player's buffer.
+// The position track is a default subtitle track without cues. It is not paced, so a player
+// requests each of its segments when its playout position is a constant time before that segment.
+// That reveals the seeks which stay inside the player's buffer.
 namespace wavelength {
 
 // Segment N starts at N times this.
 inline constexpr Duration kPositionSegmentDuration = 4s;
-// Shaka Player loads no track further ahead of the video than the presentation's longest segment.
-// So segment 0 exceeds its window of 10 s by two other segments, and the next index is 4.
-inline constexpr Duration kFirstPositionSegmentDuration = 16s;
 // A longer title has no track. This limits its playlist to 250 kB.
 inline constexpr Duration kMaxPositionTrackDuration = 12h;
 inline constexpr std::string_view kPositionPlaylistName = "track.m3u8";
 inline constexpr std::string_view kPositionDurationParameter = "duration_s";
 inline constexpr const char* kPositionSegmentText = "WEBVTT\n\n";
-
-inline Duration GetPositionSegmentEnd(uint32_t index) {
-  return std::max(kFirstPositionSegmentDuration, kPositionSegmentDuration * (index + 1));
-}
 
 // The EXT-X-MEDIA line of the track in the subtitle group `group_id`, on the relay of
 // `media_playlist_url`, which has the form ".../v1/streams/ID/FORMAT/[FILE]".

@@ -13,8 +13,10 @@
 namespace wavelength {
 
 // How far ahead of its playout position a player requests segments, unless its play states that.
-// Shaka Player requests this far, and hls.js and dash.js further.
-inline constexpr Duration kDefaultSegmentWindow = 10s;
+// hls.js and dash.js request at least this far.
+inline constexpr Duration kDefaultSegmentWindow = 28s;
+// That of Shaka Player. A player that falls behind its schedule is assumed to have no more.
+inline constexpr Duration kShortSegmentWindow = 10s;
 // A smaller window does not hold the lead of 2 s segments and a schedule's full guard time.
 inline constexpr Duration kMinSegmentWindow = 8s;
 

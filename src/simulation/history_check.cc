@@ -134,9 +134,10 @@ Duration GetFailoverTarget(const Scenario& scenario) {
   // A locate and a media request on new connections, and the controller's prepare and commit.
   const NetworkProfile& network = scenario.network;
   const Duration path_delay = 6 * network.access_round_trip + 6 * network.backbone_round_trip;
-  // An HLS player waits before it repeats a request.
+  // An HLS player waits before it repeats a request, and connects to a redirecting relay first.
   const bool has_hls = scenario.load && scenario.load->hls_fraction > 0;
-  return (has_silent_fault ? 2000ms : 500ms) + path_delay + (has_hls ? kSegmentRetryDelay : 0s);
+  return (has_silent_fault ? 2000ms : 500ms) + path_delay +
+         (has_hls ? kSegmentRetryDelay + 3 * network.access_round_trip : 0s);
 }
 
 // Whether a relay stops answering a controller although its origins still hear it. It may then be

@@ -102,7 +102,7 @@ TEST_F(SegmentPlanTest, TheWindowLimitsTheScheduleAndTheSegmentDuration) {
   const Rate rate = network_.titles[0]->title->renditions()[0].mean_rate();
   Play(0, 0s, 10s);
   EXPECT_LE(Bytes(WritePlan().client_buffer_bytes()), rate * 8s);
-  Play(0, 0s, 28s);
+  Play(0, 0s);
   EXPECT_GT(Bytes(WritePlan().client_buffer_bytes()), rate * 8s);
   EXPECT_EQ(std::get<Refusal>(Play(0, 0s, 6s)).reason, RefusalReason::kBufferTooSmall);
 }

@@ -21,7 +21,7 @@ class SegmentPlayoutTest : public testing::Test {
   std::vector<std::pair<ViewerEventKind, Duration>> events_;
   SegmentPlayout playout_{
       {.segment_times = {0s, 2s, 4s, 6s, 8s},
-       .window = 3s,
+       .player = {.window = 3s},
        .record_event =
            [this](const ViewerEvent& event) { events_.emplace_back(event.kind, event.time); }},
       0s,

@@ -105,7 +105,7 @@ def test_cmcd_becomes_a_playback_event(cluster):
 def test_a_browser_gets_a_position_track(cluster):
     master_url = get_master_url(cluster, "title-0", "position")
     master = send_request("GET", master_url, headers={"User-Agent": "Mozilla/5.0"}).body.decode()
-    track_url = re.search(r'FORCED=YES,URI="([^"]+)"', master)[1]
+    track_url = re.search(r'NAME="None",.*URI="([^"]+)"', master)[1]
     urls = list_playlist_urls(track_url)
     assert send_request("GET", urls[-1]).body == b"WEBVTT\n\n"
     assert send_request("GET", urls[0].replace("0.vtt", "99999.vtt")).status == 404

@@ -126,8 +126,8 @@ TEST(SegmentRouterTest, OnlyTheNextSegmentHasARoute) {
   EXPECT_FALSE(router.RouteRequest(1, 8, now));
 
   router.SetRoute(1, 8, 'b', now);
-  router.RouteRequest(2, 0, now + 1min);
-  EXPECT_EQ(router.route_count(), 0);
+  EXPECT_EQ(router.CountPlayers(now + 10s), 1);
+  EXPECT_EQ(router.CountPlayers(now + 1min), 0);
 }
 
 }  // namespace

@@ -288,8 +288,6 @@ TEST(SimulationTest, ASilentRelayExcusesOnlyTheHlsStallsThatItExplains) {
   EXPECT_THAT(RunSimulation(plan).value().violations, Contains(HasSubstr("stall")));
 }
 
-// An expected failure: a master playlist names only two relays, and a player requests each segment
-// from one of them, even if a third relay serves its stream.
 TEST(SimulationTest, HlsPlayersDoNotStallWhenBothRelaysOfTheirPlaylistCrash) {
   constexpr std::string_view kScenario = R"(
       duration_s = 24
@@ -301,8 +299,7 @@ TEST(SimulationTest, HlsPlayersDoNotStallWhenBothRelaysOfTheirPlaylistCrash) {
       fault = [{at_s = 4, action = "kill", target = "relay-0"},
                {at_s = 4, action = "kill", target = "relay-1"}])";
   const HistoryReport report = RunSimulation({ParseScenario(kScenario, {}).value()}).value().report;
-  const int64_t stall_count = report.violations.GetCount(ViolationKind::kStall);
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(stall_count, 0), "stall_count");
+  EXPECT_EQ(report.violations.GetCount(ViolationKind::kStall), 0);
 }
 
 TEST(SimulationTest, ReportsStallsWhenEveryRelayDies) {

@@ -95,6 +95,7 @@ NodeStatus GetNodeStatus(ShardState& state, NodeIndex index, NodeAvailability re
   if (node.record.capacity().disk().nominal_bps() > 0) SeparateDisk(node, reported, status);
   if (node.is_relay()) {
     status.parked_connection_count = CountParkedConnections(state, index, reachability);
+    if (is_up) status.redirected_player_count = reported.redirected_player_count();
     add_link(ResourceKind::kIngress, description.ingress, node.record.capacity().ingress(),
              reported.ingress().used_bps());
     const ResourceId buffer{index, ResourceKind::kBuffer};

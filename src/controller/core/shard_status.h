@@ -48,6 +48,7 @@ struct NodeStatus {
   std::vector<ResourceStatus> resources;
   // Of parked and suspended players that cannot reconnect. They have no reservation.
   int64_t parked_connection_count = 0;
+  int64_t redirected_player_count = 0;  // As in pb::NodeCapacity; 0 unless the relay is up.
 };
 
 struct SharedLinkStatus {

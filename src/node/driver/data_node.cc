@@ -41,6 +41,7 @@ Result<std::unique_ptr<DataNode>> DataNode::Create(const ClusterConfig& cluster,
     if (capacity.has_ingress()) ExportLinkCapacity(capacity.ingress(), "ingress", node.metrics_);
     node.egress_limit_ = Rate(capacity.egress().limit_bps());
     capacity.set_used_buffer_bytes(options.get_used_buffer_size().count());
+    capacity.set_redirected_player_count(options.count_redirected_players());
     node.link_.SetCapacity(capacity);
   };
   CapacityMonitorOptions monitor_options{

@@ -29,7 +29,8 @@ struct DataNodeOptions {
   BatchClock* batch_clock = nullptr;        // Likewise.
   // The node is overcommitted, and its leader hears of it only through peers. Must be thread-safe.
   std::function<void()> handle_isolation = [] {};
-  std::function<Bytes()> get_used_buffer_size = [] { return 0_B; };  // Must be thread-safe.
+  std::function<Bytes()> get_used_buffer_size = [] { return 0_B; };      // Must be thread-safe.
+  std::function<int64_t()> count_redirected_players = [] { return 0; };  // Likewise.
   // Called on the link's thread with each accepted command and its sender.
   std::function<void(const ControllerConfig&, const pb::NodeCommand&)> handle_leader = [](auto&,
                                                                                           auto&) {};

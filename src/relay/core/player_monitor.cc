@@ -78,7 +78,7 @@ void PlayerMonitor::RecordPositionRequest(uint32_t index, Instant now) {
   if (is_track_buffered_) {
     has_skipped_ |= track_detector_.RecordPosition(kPositionSegmentDuration * index, now);
   } else {
-    track_detector_.SetMaxPosition(GetPositionSegmentEnd(index), now);
+    track_detector_.SetMaxPosition(kPositionSegmentDuration * (index + 1), now);
   }
 }
 

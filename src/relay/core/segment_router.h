@@ -96,7 +96,11 @@ class SegmentRouter {
     return {entry.route};
   }
 
-  size_t route_count() const { return entries_.size(); }
+  // The players with a request in about the last 30 s.
+  size_t CountPlayers(Instant now) {
+    EraseIdleRoutes(now);
+    return entries_.size();
+  }
 
  private:
   // Exceeds the time between two requests of a player that keeps its lease, even if a floor plan
@@ -114,7 +118,7 @@ class SegmentRouter {
 
   void EraseIdleRoutes(Instant now) {
     if (now < next_sweep_time_) return;
-    next_sweep_time_ = now + kRouteLifetime;
+    next_sweep_time_ = now + kRouteLifetime / 10;
     std::erase_if(entries_, [&](const auto& entry) {
       return now - entry.second.request_time >= kRouteLifetime;
     });

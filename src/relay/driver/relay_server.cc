@@ -84,6 +84,7 @@ Status RelayServer::CreateNode(const ClusterConfig& cluster, const RelayConfig& 
                           .delivery_meter = &resources_.delivery_meter()};
   options.batch_clock = &resources_.batch_clock();
   options.get_used_buffer_size = [this] { return resources_.allocator().GetAllocatedSize(); };
+  options.count_redirected_players = [this] { return segment_routes_.CountPlayers(); };
   options.handle_isolation = [this] { resources_.RecordIsolation(ReadClock()); };
   options.handle_leader = [this](const ControllerConfig& leader, const pb::NodeCommand& command) {
     gateway_->HandleLeaderCommand(leader, command.is_receiver_unreachable());
@@ -119,7 +120,8 @@ Status RelayServer::StartNode(const std::filesystem::path& data_directory) {
   heartbeat_verifier_.SetSigner(GetSigner(), ReadClock());
   gateway_ = std::make_unique<CallGateway>(node_->link().hello(), node_->credentials(),
                                            node_->controllers());
-  segment_redirector_ = std::make_unique<SegmentRedirector>(*gateway_, territories_);
+  segment_redirector_ =
+      std::make_unique<SegmentRedirector>(*gateway_, territories_, segment_routes_);
   HttpRouter router;
   for (const char* method : {"GET", "POST"}) {
     router.AddRoute(method, std::string(kRelayMediaPath) + "{token}",

@@ -54,6 +54,7 @@ class RelayServer {
   HeartbeatVerifier heartbeat_verifier_;
   std::shared_ptr<RetiredKeyFile> retired_keys_;
   const std::shared_ptr<AudioSegmentStore> audio_store_ = std::make_shared<AudioSegmentStore>();
+  SegmentRoutes segment_routes_;
   std::unique_ptr<DataNode> node_;
   std::unique_ptr<CallGateway> gateway_;
   std::unique_ptr<SegmentRedirector> segment_redirector_;

@@ -80,9 +80,9 @@ Task<HttpResponse> SegmentRedirector::HandleRequest(ServerRequest& request) {
   std::optional<PlaybackReport> report;
   const std::optional<ClientMediaData> client_data = FindClientMediaData(request);
   {
-    const std::lock_guard lock(mutex_);
-    media_url = router_.RouteRequest(route_key, name->index, ReadClock(), client_data);
-    if (PlayerMonitor* player = router_.FindPlayer(route_key)) {
+    const std::lock_guard lock(routes_.mutex);
+    media_url = routes_.router.RouteRequest(route_key, name->index, ReadClock(), client_data);
+    if (PlayerMonitor* player = routes_.router.FindPlayer(route_key)) {
       has_skipped = player->has_skipped();
       report = player->TakeReport();
     }
@@ -94,8 +94,8 @@ Task<HttpResponse> SegmentRedirector::HandleRequest(ServerRequest& request) {
     HttpResponse reply = co_await AskLeader(CallClass::kStream, request);
     if (reply.status != 302) co_return reply;
     media_url = reply.headers.Get("Location");
-    const std::lock_guard lock(mutex_);
-    router_.SetRoute(route_key, name->index, *media_url, ReadClock());
+    const std::lock_guard lock(routes_.mutex);
+    routes_.router.SetRoute(route_key, name->index, *media_url, ReadClock());
   }
   co_return MakeSegmentRedirect(*media_url, *name);
 }
@@ -112,8 +112,8 @@ Task<HttpResponse> SegmentRedirector::HandlePlaylistRequest(ServerRequest& reque
   if (reply.status == 200) {
     reply.body = ExpandMediaPlaylist(std::move(reply.body));
     const std::string route_key = MakeRouteKey(request);
-    const std::lock_guard lock(mutex_);
-    router_.AddPlayer(route_key, ReadClock()).RecordPlaylistRequest(request_time);
+    const std::lock_guard lock(routes_.mutex);
+    routes_.router.AddPlayer(route_key, ReadClock()).RecordPlaylistRequest(request_time);
   }
   co_return reply;
 }
@@ -132,8 +132,8 @@ Task<HttpResponse> SegmentRedirector::HandlePositionRequest(ServerRequest& reque
         {ProblemReason::kUnknownResource, fmt::format("{} is not a segment", QuoteText(name))});
   }
   const std::string route_key = MakeRouteKey(request);
-  const std::lock_guard lock(mutex_);
-  if (PlayerMonitor* player = router_.FindPlayer(route_key)) {
+  const std::lock_guard lock(routes_.mutex);
+  if (PlayerMonitor* player = routes_.router.FindPlayer(route_key)) {
     player->RecordPositionRequest(*index, ReadClock());
   }
   co_return MakeTextResponse("text/vtt", kPositionSegmentText);
@@ -149,9 +149,9 @@ Task<std::optional<std::string>> SegmentRedirector::WaitForAudioRoute(const std:
                                                                       const SegmentName& name) {
   const Instant arrival_time = ReadClock();
   while (true) {
-    std::unique_lock lock(mutex_);
-    auto result = router_.RouteAudioRequest(route_key, name.cmaf_prefix->track.index, name.index,
-                                            AudioSegmentStore::kMaxLag);
+    std::unique_lock lock(routes_.mutex);
+    auto result = routes_.router.RouteAudioRequest(route_key, name.cmaf_prefix->track.index,
+                                                   name.index, AudioSegmentStore::kMaxLag);
     lock.unlock();
     const Duration timeout =
         result.has_video ? AudioSegmentStore::kVideoRequestTimeout : kFirstRouteTimeout;
@@ -173,8 +173,8 @@ void SegmentRedirector::RepairRoute(ServerRequest& request, const SegmentName& n
   const std::string route_key = MakeRouteKey(request);
   std::string media_url =
       fmt::format("{}{}", own_url, request.target.substr(0, request.target.rfind('&')));
-  const std::lock_guard lock(mutex_);
-  router_.RepairRoute(route_key, name.index, std::move(media_url), ReadClock());
+  const std::lock_guard lock(routes_.mutex);
+  routes_.router.RepairRoute(route_key, name.index, std::move(media_url), ReadClock());
 }
 
 Task<HttpResponse> SegmentRedirector::ForwardAudioRequest(ServerRequest& request) {

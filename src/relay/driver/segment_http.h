@@ -17,13 +17,25 @@ namespace wavelength {
 // For a HEAD request, which would otherwise move the stream.
 HttpResponse MakeSegmentMethodResponse();
 
+struct SegmentRoutes {
+  int64_t CountPlayers() {
+    const std::lock_guard lock(mutex);
+    return static_cast<int64_t>(router.CountPlayers(ReadClock()));
+  }
+
+  std::mutex mutex;
+  // From a public stream ID and the territories of the request's address to a media URL. That URL
+  // is valid in one territory, so the leader must decide about a request from other territories.
+  SegmentRouter<std::string, std::string> router;
+};
+
 // Answers kSegmentRoute and kCmafFileRoute: a segment with a redirect to the stream's relay, and
 // any other file with the leader's response. Thread-safe.
 class SegmentRedirector {
  public:
-  // `gateway` must outlive this object.
-  SegmentRedirector(CallGateway& gateway, ReloadableTerritoryMap territories)
-      : gateway_(gateway), territories_(std::move(territories)) {}
+  // `gateway` and `routes` must outlive this object.
+  SegmentRedirector(CallGateway& gateway, ReloadableTerritoryMap territories, SegmentRoutes& routes)
+      : gateway_(gateway), territories_(std::move(territories)), routes_(routes) {}
 
   Task<HttpResponse> HandleRequest(ServerRequest& request);
   // Answers a request for a media playlist.
@@ -56,10 +68,7 @@ class SegmentRedirector {
   CallGateway& gateway_;
   const ReloadableTerritoryMap territories_;
   std::atomic<int64_t> forwarded_audio_count_ = 0;
-  std::mutex mutex_;
-  // From a public stream ID and the territories of the request's address to a media URL. That URL
-  // is valid in one territory, so the leader must decide about a request from other territories.
-  SegmentRouter<std::string, std::string> router_;
+  SegmentRoutes& routes_;
 };
 
 // Waits until a worker has ended `loan`, which has the socket of `request`, and returns the socket

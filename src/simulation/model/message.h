@@ -6,6 +6,7 @@
 
 #include "base/result.h"
 #include "node/core/range_read.h"
+#include "protocol/cmcd.h"
 #include "protocol/log_page.h"
 #include "protocol/stream_api.h"
 #include "relay/core/relay_effects.h"
@@ -43,6 +44,7 @@ struct ViewerCallMessage {
   bool requests_media = false;
   // Instead of making `call`, it requests this segment of the stream's position track.
   std::optional<uint32_t> position_index;
+  std::optional<ClientMediaData> client_data;  // With a segment_index.
 };
 
 // The head of a relay's response to a call, if that response carries the media.

@@ -1,7 +1,6 @@
 #include "simulation/process/segment_player_process.h"
 
-#include "media/position_track.h"
-#include "protocol/segments.h"
+#include "protocol/redirecting_relays.h"
 #include "scenario/viewer_commands.h"
 
 namespace wavelength {
@@ -14,6 +13,8 @@ constexpr Duration kCallRetryDelay = 100ms;
 // Those of Shaka Player, which are the shortest.
 constexpr Duration kFirstByteTimeout = 10s;
 constexpr Duration kSilenceTimeout = 5s;
+// Chromium opens a second connection if the first has no answer by then.
+constexpr Duration kSynTimeout = 250ms;
 // A browser demultiplexes a segment before it requests the next one.
 constexpr Duration kRequestGap = 100ms;
 // As in SegmentRedirector.
@@ -25,6 +26,21 @@ void RecordSegmentRequest(SimulatedWorld& world, Duration time, int64_t viewer,
   if (!world.model.excuses_segment_player_stalls) return;
   world.viewer_events.push_back(
       {.time = time, .viewer = viewer, .kind = kCallConnected, .detail = relay});
+}
+
+// A simulated relay's URL is its name.
+std::vector<std::string> ListRedirectingRelays(const SimulatedWorld& world,
+                                               const std::string& region, StreamReply stream) {
+  const RegionConfig& config = **FindConfigEntry(world.cluster.regions, "region", region);
+  std::vector<RedirectCandidate> own_relays;
+  std::vector<std::string> fallback_names;
+  for (const RelayConfig& relay : world.cluster.relays) {
+    if (relay.region == region) own_relays.push_back({relay.name, relay.GetFailureDomain()});
+    if (std::ranges::count(config.fallback_regions, relay.region) > 0)
+      fallback_names.push_back(relay.name);
+  }
+  stream.relay_url = stream.relay;
+  return ChooseRedirectingRelays(stream, std::move(own_relays), fallback_names);
 }
 
 }  // namespace
@@ -55,7 +71,6 @@ void SegmentPlayerProcess::ApplyRequest(const ViewerRequest& request) {
     if (!playout_->Seek(position, ReadTime())) return;
     AbortRequest();
     request_time_ = now();
-    next_position_index_ = 0;
   } else {
     playout_->SetPaused(request.action == ViewerAction::kPause, ReadTime());
   }
@@ -79,7 +94,8 @@ void SegmentPlayerProcess::SendCall(const StreamCall& call) {
 void SegmentPlayerProcess::SendAttempt(const StreamCall& call, const std::string& controller) {
   if (!AwaitsReply(call)) return;
   call_sockets_[controller] = SendRequest(
-      controller, call, kCallTimeout, [this, call, controller](const SimulatedMessage* message) {
+      controller, call, kCallTimeout,
+      [this, call, controller](const SimulatedMessage* message) {
         if (!AwaitsReply(call)) return;
         const auto* reply = std::get_if<StreamReply>(message);
         if (reply && (!reply->problem || reply->problem->reason != ProblemReason::kNotLeader)) {
@@ -87,7 +103,8 @@ void SegmentPlayerProcess::SendAttempt(const StreamCall& call, const std::string
         }
         host().RunAfter(kCallRetryDelay,
                         [this, call, controller] { SendAttempt(call, controller); });
-      });
+      },
+      kSynTimeout);
 }
 
 void SegmentPlayerProcess::CancelCall() {
@@ -117,22 +134,14 @@ void SegmentPlayerProcess::HandleDecision(const StreamReply& reply) {
   SegmentPlayout::Options options{viewer_,
                                   id,
                                   {},
-                                  ChoosePlayerWindow(viewer_),
+                                  ChoosePlayerModel(viewer_),
                                   std::bind_front(&SegmentPlayerProcess::RecordEvent, this)};
   const KeyframeTable& keyframes = title().renditions()[0].keyframes();
   for (size_t index = 0; index <= keyframes.size(); ++index) {
     options.segment_times.push_back(keyframes[index].time);
   }
   playout_.emplace(std::move(options), play_call().position, was_queued_ ? ReadTime() : play_time_);
-
-  // As in the master playlist: the backup, then another relay, and the stream's own last.
-  for (const RelayConfig& relay : world().cluster.relays) {
-    if (relay.region == play_call().region) redirectors_.push_back(relay.name);
-  }
-  std::ranges::stable_sort(redirectors_, {}, [&](const std::string& name) {
-    return std::pair(name != reply.backup_relay_url, name == reply.relay);
-  });
-  redirectors_.resize(std::min<size_t>(redirectors_.size(), 2));
+  redirectors_ = ListRedirectingRelays(world(), play_call().region, reply);
 }
 
 void SegmentPlayerProcess::RequestSegment() {
@@ -141,40 +150,34 @@ void SegmentPlayerProcess::RequestSegment() {
                         .client_position = ClientPosition{.is_playing = false},
                         .segment_index = playout_->next_segment_index()};
   RecordSegmentRequest(world(), ReadTime(), viewer_, redirectors_[0]);
-  redirect_socket_ = SendRequest(redirectors_[0], ViewerCallMessage{call}, kFirstByteTimeout,
-                                 std::bind_front(&SegmentPlayerProcess::HandleRedirect, this));
+  redirect_socket_ = SendRequest(
+      redirectors_[0], ViewerCallMessage{.call = call, .client_data = playout_->GetClientData()},
+      kFirstByteTimeout, std::bind_front(&SegmentPlayerProcess::HandleRedirect, this), kSynTimeout);
 }
 
 Instant SegmentPlayerProcess::LoadPositionTrack() {
-  if (position_socket_ != 0 || playout_->is_finished()) return Instant::max();
+  if (position_socket_ != 0) return Instant::max();
   if (now() < position_retry_time_) return position_retry_time_;
-  const Duration position = playout_->position();
-  const auto present_index = static_cast<uint32_t>(
-      position < kFirstPositionSegmentDuration ? 0 : position / kPositionSegmentDuration);
-  const uint32_t index = std::max(next_position_index_, present_index);
-  const Duration time = kPositionSegmentDuration * index;
-  // Shaka Player cuts the track at the title's end.
-  if (time >= title().duration() && ChoosePlayerWindow(viewer_) == kDefaultSegmentWindow) {
-    return Instant::max();
+  if (const Duration delay = playout_->GetPositionRequestDelay(); delay > 0s) {
+    return delay == Duration::max() ? Instant::max() : now() + delay;
   }
-  if (const Duration delay = time - position - ChoosePlayerWindow(viewer_); delay > 0s) {
-    return playout_->is_playing() ? now() + delay : Instant::max();
-  }
-  next_position_index_ = GetPositionSegmentEnd(index) / kPositionSegmentDuration;
+  const uint32_t index = playout_->TakePositionIndex();
   position_socket_ = SendRequest(
       redirectors_[0],
       ViewerCallMessage{{.stream_id = play_call().stream_id}, /*requests_media=*/false, index},
-      kFirstByteTimeout, [this](const SimulatedMessage* response) {
+      kFirstByteTimeout,
+      [this](const SimulatedMessage* response) {
         position_socket_ = 0;
         if (response == nullptr) position_retry_time_ = now() + kSegmentRetryDelay;
-      });
+      },
+      kSynTimeout);
   return Instant::max();
 }
 
 void SegmentPlayerProcess::HandleRedirect(const SimulatedMessage* response) {
   redirect_socket_ = 0;
   if (response == nullptr) {
-    std::ranges::rotate(redirectors_, redirectors_.end() - 1);
+    std::ranges::rotate(redirectors_, redirectors_.begin() + 1);
     return HandleFailure();
   }
   const auto& reply = std::get<StreamReply>(*response);
@@ -188,8 +191,9 @@ void SegmentPlayerProcess::HandleRedirect(const SimulatedMessage* response) {
       std::exchange(has_idle_connection_, false) && relay_ == reply.relay;
   relay_ = reply.relay;
   RecordSegmentRequest(world(), ReadTime(), viewer_, relay_);
-  media_socket_ = Connect(
-      relay_, reuses_connection ? ConnectionSetup::kKeptAlive : ConnectionSetup::kHandshake);
+  media_socket_ =
+      Connect(relay_, reuses_connection ? ConnectionSetup::kKeptAlive : ConnectionSetup::kHandshake,
+              kSynTimeout);
   Send(media_socket_, MediaRequest{.stream_id = reply.stream_id,
                                    .generation = reply.generation,
                                    .segment_index = playout_->next_segment_index()});
@@ -216,7 +220,12 @@ void SegmentPlayerProcess::HandleMessage(SocketId socket, const SimulatedMessage
 }
 
 void SegmentPlayerProcess::HandleClose(SocketId socket) {
-  if (!CompleteRequest(socket, nullptr) && socket == media_socket_) HandleFailure();
+  if (CompleteRequest(socket, nullptr) || socket != media_socket_) return;
+  // hls.js takes the next copy of the variant after any failed request.
+  if (ChoosePlayerModel(viewer_).signal == PositionSignal::kPositionTrack) {
+    std::ranges::rotate(redirectors_, redirectors_.begin() + 1);
+  }
+  HandleFailure();
 }
 
 void SegmentPlayerProcess::AbortRequest() {

@@ -45,7 +45,6 @@ class SegmentPlayerProcess final : public ViewerProcess {
   SocketId redirect_socket_ = 0;
   SocketId media_socket_ = 0;
   SocketId position_socket_ = 0;
-  uint32_t next_position_index_ = 0;
   Instant position_retry_time_ = Instant::min();
   std::string relay_;
   bool has_idle_connection_ = false;  // To relay_.

@@ -94,7 +94,8 @@ void SimulatedCallForwarder::AddCall(SocketId socket, ViewerCallMessage message)
     return Close(socket);
   }
   if (const auto index = message.call.segment_index) {
-    if (auto route = segment_router_.RouteRequest(message.call.stream_id, *index, now())) {
+    if (auto route = segment_router_.RouteRequest(message.call.stream_id, *index, now(),
+                                                  message.client_data)) {
       Send(socket, *std::move(route));
       return Close(socket);
     }

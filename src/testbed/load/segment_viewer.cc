@@ -5,6 +5,7 @@
 #include <boost/algorithm/string/classification.hpp>
 #include <boost/algorithm/string/split.hpp>
 
+#include "net/http_client.h"
 #include "net/tcp.h"
 #include "protocol/api_codec.h"
 #include "protocol/header_names.h"
@@ -19,6 +20,8 @@ using enum ViewerEventKind;
 
 // As in dash.js.
 constexpr Duration kResponseTimeout = 20s;
+// As in hls.js.
+constexpr Duration kPositionPollInterval = 500ms;
 // As in browsers.
 constexpr int kMaxRedirectCount = 20;
 constexpr Bytes kMaxBodySize = 256_MiB;
@@ -72,6 +75,7 @@ void SegmentViewer::ApplyRequest(const ViewerRequest& request) {
     playout_->SetPaused(request.action == ViewerAction::kPause, ReadTime());
   }
   command_event_.Notify();
+  position_event_.Notify();
 }
 
 void SegmentViewer::AbortRequest() {
@@ -85,8 +89,30 @@ void SegmentViewer::AdvancePlayout() {
   population_.played_size += playout_->TakePlayedSize();
 }
 
-Task<> SegmentViewer::Run(std::shared_ptr<SegmentViewer> /*self*/) {
+Task<> SegmentViewer::LoadPositionTrack(std::shared_ptr<SegmentViewer> /*self*/) {
+  HttpClient client(population_.context.access.tls);
+  for (AdvancePlayout(); !playout_->is_finished(); AdvancePlayout()) {
+    if (const Duration delay = playout_->GetPositionRequestDelay(); delay > 0s) {
+      co_await position_event_.Wait(std::min(delay, kPositionPollInterval));
+      continue;
+    }
+    const std::string& variant_url = variant_urls_[0];
+    const Result<UrlParts> url = SplitUrl(
+        fmt::format("{}/position/{}.vtt", variant_url.substr(0, variant_url.rfind("/hls/")),
+                    playout_->TakePositionIndex()));
+    if (!url) co_return;
+    const HttpRequest request{.target = url->target};
+    const HttpCallOptions options;
+    const Result<HttpResponse> response = co_await client.Send(url->base_url, request, options);
+    if (!response) co_await SleepFor(kSegmentRetryDelay);
+  }
+}
+
+Task<> SegmentViewer::Run(std::shared_ptr<SegmentViewer> self) {
   const bool is_admitted = co_await OpenStream();
+  if (is_admitted && playout_->GetPositionRequestDelay() != Duration::max()) {
+    SpawnTask(population_.context.loop.executor(), LoadPositionTrack(self));
+  }
   while (is_admitted) {
     const Duration next_time = playout_->Advance(ReadTime());
     population_.played_size += playout_->TakePlayedSize();
@@ -155,7 +181,7 @@ Task<bool> SegmentViewer::OpenStream() {
     population_.history.AppendEvent(event);
   };
   playout_.emplace(SegmentPlayout::Options{play_.viewer, decision.stream_id, std::move(times),
-                                           ChoosePlayerWindow(play_.viewer), record_event},
+                                           ChoosePlayerModel(play_.viewer), record_event},
                    call.position, play_.time);
   co_return true;
 }
@@ -163,6 +189,11 @@ Task<bool> SegmentViewer::OpenStream() {
 Task<Status> SegmentViewer::LoadSegment() {
   std::string url =
       fmt::format("{}{}{}", variant_urls_[0], playout_->next_segment_index(), kSegmentExtension);
+  if (const std::optional<ClientMediaData> data = playout_->GetClientData()) {
+    url += "?CMCD=" + EncodeUrlComponent(fmt::format("bl={},d={}{}", *data->buffer_length / 1ms,
+                                                     *data->object_duration / 1ms,
+                                                     data->is_waiting ? ",su" : ""));
+  }
   Result<HttpResponse> response = co_await Fetch(url);
   if (!response && !is_request_aborted_)
     std::ranges::rotate(variant_urls_, variant_urls_.begin() + 1);

@@ -27,6 +27,7 @@ class SegmentViewer : public std::enable_shared_from_this<SegmentViewer> {
  private:
   Duration ReadTime() const { return ReadClock() - population_.start_time; }
   Task<> Run(std::shared_ptr<SegmentViewer> self);
+  Task<> LoadPositionTrack(std::shared_ptr<SegmentViewer> self);
   // Returns false after a refusal.
   Task<bool> OpenStream();
   Task<Status> LoadSegment();
@@ -46,6 +47,7 @@ class SegmentViewer : public std::enable_shared_from_this<SegmentViewer> {
   HttpConnection* busy_connection_ = nullptr;
   bool is_request_aborted_ = false;
   AsyncEvent command_event_;
+  AsyncEvent position_event_;  // Likewise notified by each command.
 };
 
 }  // namespace wavelength

@@ -3,6 +3,7 @@
 #include "admission/reservation_codec.h"
 #include "admission/segments.h"
 #include "controller/core/calls/call_handler.h"
+#include "protocol/segments.h"
 #include "protocol/timing.h"
 
 namespace wavelength {
@@ -98,7 +99,7 @@ void CallHandler::ExecuteSegmentLocate(CallId id, const StreamCall& call, Stream
   if (keeps_buffer && entry.state == pb::STREAM_ADMITTED && offset == entry.expired_lease_offset) {
     // The player is behind the schedule because its buffer is full.
     SetOffsets(progress, *offset);
-    progress.clock = time - summary.full_buffer_time;
+    progress.clock = time - planner.LimitSegmentWindow(entry.id, kShortSegmentWindow);
   } else if (keeps_buffer && is_interrupted && CanKeepClock(context_, progress, *offset, time)) {
     SetOffsets(progress, *offset);
   } else if (offset == 0_B && entry.unused_plan == pb::CLOCK_STARTS_ON_CONNECT) {

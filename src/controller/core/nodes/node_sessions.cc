@@ -131,6 +131,7 @@ void NodeSessions::UpdateCapacity(NodeIndex node, const pb::NodeCapacity& capaci
   *reported.mutable_ingress() = capacity.ingress();
   if (capacity.has_disk()) *reported.mutable_disk() = capacity.disk();
   reported.set_used_buffer_bytes(capacity.used_buffer_bytes());
+  reported.set_redirected_player_count(capacity.redirected_player_count());
   // Versions restart with the node, so the rates are compared.
   const pb::NodeRecord& current = context_.nodes[node].record;
   if (!HaveSameRates(current.capacity().egress(), capacity.egress()) ||

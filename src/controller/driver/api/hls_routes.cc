@@ -6,6 +6,7 @@
 #include "media/dash_manifest.h"
 #include "media/hls_playlists.h"
 #include "protocol/header_names.h"
+#include "protocol/redirecting_relays.h"
 #include "protocol/segments.h"
 #include "protocol/timing.h"
 
@@ -120,6 +121,11 @@ class HlsRoutes {
     WL_ASSIGN_OR_RETURN(StreamCall call, DecodePlayQuery(request, format));
     call.max_wait = std::min(call.max_wait.value_or(context_.config.admission.default_queue_wait),
                              kMaxPlaylistWait);
+    // Without a position track, a short buffer limits the seeks that the cluster cannot see.
+    if (!call.is_dash && !UsesRedundantVariants(request) &&
+        !FindQueryParameter(request.target, "window_s")) {
+      call.segment_window = kShortSegmentWindow;
+    }
     WL_RETURN_IF_ERROR(service_.PreparePlay(request, call));
     return call;
   }
@@ -162,7 +168,7 @@ class HlsRoutes {
       co_return EncodeProblem(MakeTransientProblem(ProblemReason::kQueued, "the stream is queued"));
     }
     const auto placed = context_.titles.registry().FindByVersion(stream.title_version);
-    std::vector<std::string> urls = ChooseRedirectingRelays(stream);
+    std::vector<std::string> urls = ListRedirectingRelays(stream);
     if (!placed || urls.empty()) {
       co_return EncodeProblem(MakeTransientProblem(
           ProblemReason::kNodeUnavailable, "the stream's title or every relay is unavailable"));
@@ -244,27 +250,26 @@ class HlsRoutes {
                                                    url_prefix, kSegmentExtension));
   }
 
-  // The relay of each copy of the variant. The first is the stream's backup, which does not fail
-  // together with its relay. After any failed request hls.js takes the next copy, and never
-  // returns. So the second copy avoids the stream's relay too, and a third covers the failure of
-  // the second.
-  std::vector<std::string> ChooseRedirectingRelays(const StreamReply& stream) const {
-    std::vector<std::string> urls;
-    for (auto& [name, url] : context_.relays.ListUrls(stream.reservation->request().region())) {
-      if (url != stream.relay_url && url != stream.backup_relay_url &&
-          !context_.settings.HasSetting(pb::OperatorRecord::DRAIN_NODE, name)) {
-        urls.push_back(std::move(url));
+  std::vector<RedirectCandidate> ListUsableRelays(const std::string& region) const {
+    std::vector<RedirectCandidate> relays;
+    for (const auto& relay : context_.relays.ListRelays(region)) {
+      if (!context_.settings.HasSetting(pb::OperatorRecord::DRAIN_NODE, relay->hello.name())) {
+        relays.push_back({relay->hello.url(), relay->hello.failure_domain()});
       }
     }
-    if (!urls.empty()) {
-      std::ranges::rotate(urls,
-                          urls.begin() + static_cast<ptrdiff_t>(stream.stream_id % urls.size()));
+    return relays;
+  }
+
+  std::vector<std::string> ListRedirectingRelays(const StreamReply& stream) const {
+    const std::string& region = stream.reservation->request().region();
+    std::vector<std::string> fallback_urls;
+    if (const auto config = FindConfigEntry(context_.config.regions, "region", region)) {
+      for (const std::string& fallback_region : (*config)->fallback_regions) {
+        for (RedirectCandidate& relay : ListUsableRelays(fallback_region))
+          fallback_urls.push_back(std::move(relay.url));
+      }
     }
-    if (!stream.backup_relay_url.empty()) urls.insert(urls.begin(), stream.backup_relay_url);
-    if (urls.size() >= 2) return {urls[0], urls[1], urls[0]};
-    if (!urls.empty()) urls.push_back(urls[0]);
-    if (!stream.relay_url.empty()) urls.push_back(stream.relay_url);
-    return urls;
+    return ChooseRedirectingRelays(stream, ListUsableRelays(region), fallback_urls);
   }
 
   void AddReturnUrl(const ServerRequest& request, const SegmentName& name,

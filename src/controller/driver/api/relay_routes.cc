@@ -9,18 +9,19 @@ namespace {
 
 void AppendRelays(const ApiContext& context, const std::string& region,
                   boost::json::array& relays) {
-  for (const auto& [name, url] : context.relays.ListUrls(region)) {
+  for (const auto& relay : context.relays.ListRelays(region)) {
+    const std::string& name = relay->hello.name();
     if (context.settings.HasSetting(pb::OperatorRecord::DRAIN_NODE, name) ||
         context.settings.HasSetting(pb::OperatorRecord::REVOKE_NODE, name)) {
       continue;
     }
-    relays.push_back(boost::json::object{{"name", name}, {"url", url}});
+    relays.push_back(boost::json::object{{"name", name}, {"url", relay->hello.url()}});
   }
 }
 
 HttpResponse ListOwnRelays(const ApiContext& context, const std::string& region) {
   const auto config = FindConfigEntry(context.config.regions, "region", region);
-  if (!config && context.relays.ListUrls(region).empty()) {
+  if (!config && context.relays.ListRelays(region).empty()) {
     return EncodeProblem({ProblemReason::kUnknownRegion,
                           fmt::format("region {} does not exist", QuoteText(region))});
   }

@@ -10,15 +10,16 @@ void RelayDirectory::AddRelay(const std::shared_ptr<const Entry>& entry) {
   relays_by_url_[entry->hello.url()] = entry;
 }
 
-std::map<std::string, std::string> RelayDirectory::ListUrls(const std::string& region) const {
-  std::map<std::string, std::string> urls;
+std::vector<std::shared_ptr<const RelayDirectory::Entry>> RelayDirectory::ListRelays(
+    const std::string& region) const {
+  std::vector<std::shared_ptr<const Entry>> entries;
   const std::lock_guard lock(mutex_);
   const auto relays = relays_by_region_.find(region);
-  if (relays == relays_by_region_.end()) return urls;
+  if (relays == relays_by_region_.end()) return entries;
   for (const auto& [name, listing] : relays->second) {
-    if (const auto entry = listing.lock()) urls.emplace(name, entry->hello.url());
+    if (auto entry = listing.lock()) entries.push_back(std::move(entry));
   }
-  return urls;
+  return entries;
 }
 
 void RelayDirectory::AnnounceViewer(const std::string& relay_url,

@@ -5,6 +5,7 @@
 #include <mutex>
 #include <string>
 #include <unordered_map>
+#include <vector>
 
 #include "net/rpc_connection.h"
 #include "protocol/node.pb.h"
@@ -22,8 +23,8 @@ class RelayDirectory {
   // Lists the relay for as long as `entry` has an owner.
   void AddRelay(const std::shared_ptr<const Entry>& entry);
 
-  // By name.
-  std::map<std::string, std::string> ListUrls(const std::string& region) const;
+  // In the order of their names.
+  std::vector<std::shared_ptr<const Entry>> ListRelays(const std::string& region) const;
 
   // Makes the relay at `relay_url`, if it is listed, prefer the TLS handshakes of `viewer_ip`.
   void AnnounceViewer(const std::string& relay_url, const std::string& viewer_ip) const;

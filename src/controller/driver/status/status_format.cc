@@ -71,6 +71,7 @@ json::object DescribeNode(const NodeStatus& node) {
           {"url", node.record.hello().url()},
           {"availability", GetAvailabilityName(node)},
           {"stream_count", node.CountStreams()},
+          {"redirected_player_count", node.redirected_player_count},
           {"cache_fill_count", node.egress().usage.cache_fill_count},
           {"unprotected_count", node.egress().usage.unprotected_count}};
 }
