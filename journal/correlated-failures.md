@@ -50,7 +50,7 @@ A second run, on a later build and with three threads waiting, took at most 1.8 
 
 ## Remaining steps
 
-1. Profile the leader during a mass failover, and repeat `bench` on idle cores. A forced failover first tries about ten options that cannot fit while every relay is full.
+1. Half of the relays in `bench`: see [the leader during large events](leader-under-large-events.md).
 2. A queue poll that meets a paused relay and a paused leader is answered 1.1 s late.
 3. The viewer page has no prompt hedges. It reaches a fallback relay only after its backup's health check fails.
 4. The full size has not run. `IsOverdueFailover` and the spare of an urgent change know only the last relay that failed.
