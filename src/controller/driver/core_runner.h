@@ -68,6 +68,7 @@ class CoreRunner final : ControllerEffects {
   void DeliverOutput(const TurnOutput& output);
   Task<> RunAppend(std::shared_ptr<const pb::LogBatch> batch);
   Task<> RunRead(uint64_t sequence);
+  Task<> VerifyTitles(LogPage page);
   void UpdateReplayStatus();
   void PushStoreResult(std::function<void()> handler);
 
@@ -98,6 +99,7 @@ class CoreRunner final : ControllerEffects {
   std::optional<Instant> replay_start_time_;  // While the replay is not at the end of the log.
   Instant next_replay_warning_time_ = Instant::max();
 
+  int verified_page_count_ = 0;      // Running VerifyTitles tasks. Used only by output_loop_.
   EventLoop output_loop_{"output"};  // Delivers output_ and runs the requests to the store.
   std::jthread core_thread_;
 };
