@@ -53,6 +53,20 @@ Recovery barely improved, because the time that the cheaper changes save now goe
 **P3's clearing still takes over 1 s beyond about 7,000 changes.** Fewer changes are not possible: a move or a downgrade removes at most one stream's load. The profile is flat, with rasterizing at 12% and no
 other function above 8%.
 
+## Relays that fail together, on real processes
+
+`bench --network regional`, one run each. The smaller runs had four shared cores, which the whole scenario saturates.
+
+| Scenario | Size | Longest failover | Violations |
+|---|---|---|---|
+| Half of the relays are killed | A quarter of the viewers and link rates, at `byte_scale` 1/16; 1/4 | 1.2; 1.0 s | None |
+| The same | 4 of 8 relays at their full rates | 1.7 s | None |
+| The same | Whole, on 32 idle cores at `ea60cf0a` | 1.9 s | **15 stalls** of about 1 s, 5 s after the kill |
+| A quarter of the relays lose power | A quarter of the viewers | 2.0 s | None |
+| A region with a fallback loses its relays | Whole, with a shorter outage | 0.4 s | None |
+
+Those 15 stalls came with 14 changes of a limit on the full survivors, although no link had dropped. Neither the smaller runs nor three seeds of `simulate` had a stall, and the cause is not traced.
+
 ## Not chosen
 
 | Option | Why |
