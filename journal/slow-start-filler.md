@@ -10,6 +10,8 @@
 | Data with the server's TLS handshake | One more round trip, but for every connection, before any request. Not built |
 | Ask for it in the query | A reverse proxy would pass that on, and may refuse a header of this size. A value of `Connection` ends at the first hop |
 
+Filler takes at most 1% of a relay's egress. Without that bound, a burst of 1,650 plays in 0.5 s would take 11% of three relays of 1 Gb/s, which the measurement counts as lost capacity.
+
 Browsers cannot set that field, and clients of 0.3.0 do not call relays, so neither gets filler. The simulation does not model it.
 
 `scenarios/startup.toml` for 30 s, TLS, `byte_scale` 1, four cores without steal, mostly at `-O1`, alternately. No run had a stall.

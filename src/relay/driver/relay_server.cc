@@ -42,6 +42,10 @@ CallClass ClassifyCall(const ViewerRoute& route, const HttpRequest& request) {
 constexpr Bytes kFillerSize = 13_KiB;
 // On a shorter path, that round trip is less than the filler takes at 20 Mb/s.
 constexpr Duration kMinFillerRoundTrip = 5ms;
+// Of the egress. No reservation or measurement counts filler, so it must fit the link's slack of 3%
+// during a burst of plays too.
+constexpr double kMaxFillerFraction = 0.01;
+constexpr Duration kMaxFillerBurst = 200ms;  // At that rate, and so 2 ms of the link.
 
 bool ShouldSendFiller(ServerRequest& request) {
   return request.headers.Get("Connection") == kFillerOption && !request.IsServerBusy() &&
@@ -65,9 +69,12 @@ Result<std::unique_ptr<RelayServer>> RelayServer::Start(const ClusterConfig& clu
 }
 
 RelayServer::RelayServer(const RelayConfig& config, double byte_scale)
-    : byte_scale_(byte_scale),
+    : filler_size_(kFillerSize.ScaleBy(byte_scale)),
+      filler_pacer_(config.egress.ScaleBy(kMaxFillerFraction)),
       resources_(config.buffer_size, ConvertWireRateToGoodput(config.ingress),
-                 ConvertWireRateToGoodput(config.egress), byte_scale) {}
+                 ConvertWireRateToGoodput(config.egress), byte_scale) {
+  filler_pacer_.SetMaxBurst(kMaxFillerBurst);
+}
 
 RelayServer::~RelayServer() {
   if (node_) node_->Stop();
@@ -232,8 +239,10 @@ Task<HttpResponse> RelayServer::HandleViewerCall(const ViewerRoute& route, Serve
   const Instant start_time = ReadClock();
   const bool requests_media = route.accepts_with_media && request.method != "HEAD" &&
                               FindQueryParameter(request.target, kWithMediaParameter) == "1";
-  if (requests_media && ShouldSendFiller(request))
-    co_await request.SendFiller(kFillerSize.ScaleBy(byte_scale_));
+  if (requests_media && ShouldSendFiller(request) && filler_pacer_.IsReady(start_time)) {
+    filler_pacer_.ConsumeBytes(filler_size_, start_time);
+    co_await request.SendFiller(filler_size_);
+  }
   HttpResponse reply = co_await gateway_->ForwardCall(ClassifyCall(route, request), request);
   if (!requests_media || request.HasStartedResponse() || EvaluatePreconditions(request)) {
     co_return reply;

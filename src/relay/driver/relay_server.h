@@ -5,6 +5,7 @@
 #include <vector>
 
 #include "base/cluster_config.h"
+#include "node/core/link_pacer.h"
 #include "protocol/tokens.h"
 #include "relay/driver/call_gateway.h"
 #include "relay/driver/heartbeat_verifier.h"
@@ -46,7 +47,8 @@ class RelayServer {
                                              const MediaToken& token) const;
   void UpdateMetrics(MetricRegistry& metrics);
 
-  const double byte_scale_;
+  const Bytes filler_size_;
+  LinkPacer filler_pacer_;
   std::string key_path_;
   RelayResources resources_;
   PoolMemory memory_;
