@@ -78,15 +78,23 @@ bool AccessLimits::EnforceLimit(ReportedStream& reported) {
   const Duration send_time = report_age < kAccessReportHoldTime / 2 ? 0s : kMaxCommitDelay;
   position.min_switch_offset =
       std::min(position.min_switch_offset, position.offset + limit->second.rate * send_time);
-  for (const SendOptions& schedule :
-       {SendOptions(), kDowngradeOptions, SendOptions{kMinGuardTime}}) {
-    if (placer_.PlanRendition(stream, position, stream.renditions.best, {Priority::kUrgent},
-                              schedule))
-      continue;
-    reported.RecordChange(pb::CAUSE_CAPACITY_DROP);
-    reported.change->plan_option = kSlowAccessPlanOption;
-    break;
+  const auto try_downgrade = [&](const SendOptions& schedule) {
+    return !placer_.PlanRendition(stream, position, stream.renditions.best, {Priority::kUrgent},
+                                  schedule);
+  };
+  pb::ChangeCause cause = pb::CAUSE_CAPACITY_DROP;
+  if (!try_downgrade({}) && !try_downgrade(kDowngradeOptions) && !try_downgrade({kMinGuardTime})) {
+    // No schedule follows a running clock from an empty buffer. A set-top client locates after its
+    // stall, but a stock player only waits, so its clock restarts at the video that it has.
+    if (!stream.is_stock_player) return true;
+    position.clock += std::min(reported.EstimateBufferedTime(), 0us);
+    position.clock_origin.reset();
+    if (!try_downgrade({})) return true;
+    reported.position = position;
+    cause = pb::CAUSE_OFF_PLAN;  // A capacity drop that restarts a clock resets the connection.
   }
+  reported.RecordChange(cause);
+  reported.change->plan_option = kSlowAccessPlanOption;
   return true;
 }
 
