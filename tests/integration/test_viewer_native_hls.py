@@ -41,3 +41,16 @@ def test_page_continues_after_its_relay_crashes_and_stops_at_a_takedown(cluster,
     plays = [event for event in list_events(cluster, "crash") if event["cause"] == "play"]
     cluster.send_request("POST", f"/v1/streams/{plays[-1]['stream']}/takedown", as_operator=True)
     browser.wait_for_text("#message", "The broadcaster has ended this stream")
+
+
+def test_page_continues_after_the_video_element_has_failed_and_paused(cluster, browser):
+    start_playback(cluster, browser, "failed")
+    # Chromium does this if a relay crashes within a response.
+    browser.execute_script("""
+        const video = document.querySelector("video");
+        Object.defineProperty(video, "error", {value: {message: "failed"}, configurable: true});
+        video.addEventListener("emptied", () => delete video.error, {once: true});
+        video.pause();
+        video.dispatchEvent(new Event("error"));""")
+    wait_until(lambda: list_causes(cluster, "failed").count("play") == 2)
+    browser.wait_for_playback_past(browser.read_position() + 1)

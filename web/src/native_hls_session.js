@@ -9,6 +9,8 @@ import { MAX_WAIT_SECONDS, ViewingSession } from "./viewing_session.js";
 
 // A shorter wait can be that of a seek, whose stream has no connection until its plan arrives.
 const MIN_RESTART_WAIT_SECONDS = 2;
+// The pause event of a failure can precede its error event by this much.
+const ERROR_EVENT_DELAY_MS = 200;
 
 /** @param {HTMLVideoElement} video */
 export function needsNativeHls(video) {
@@ -37,9 +39,9 @@ export class NativeHlsSession extends ViewingSession {
     video.addEventListener("waiting", () => this.#handleStall(), { signal });
     video.addEventListener("playing", () => this.#handlePlaying(), { signal });
     video.addEventListener("error", () => this.#handleError(), { signal });
-    // The system's own controls can pause too.
-    video.addEventListener("pause", () => this.setPaused(video.paused), { signal });
-    video.addEventListener("play", () => this.setPaused(video.paused), { signal });
+    const adoptPauseState = () => setTimeout(() => this.#adoptPauseState(), ERROR_EVENT_DELAY_MS);
+    video.addEventListener("pause", adoptPauseState, { signal });
+    video.addEventListener("play", adoptPauseState, { signal });
     this.handleHeartbeat = this.#checkStream.bind(this);
     // Chromium follows a redirect to another relay only with this attribute.
     video.crossOrigin = "anonymous";
@@ -121,6 +123,12 @@ export class NativeHlsSession extends ViewingSession {
     this.setAudioTrack(this.#audioTrackIndex);
     this.options.handleTimeline(0);
     this.#applyPauseState();
+  }
+
+  /** The system's own controls can pause the video. So does an error, which is no command. */
+  #adoptPauseState() {
+    const hasSource = !this.lifetime.signal.aborted && this.#targetSeconds === undefined;
+    if (hasSource && !this.#video.error) this.setPaused(this.#video.paused);
   }
 
   #applyPauseState() {
