@@ -38,6 +38,8 @@ With both fixes, the 5 s bound and an allowance for slow stores, 2 of those 400 
 | 66 | 55 ms past the bound, on `rural` with nodes that answer 0.1 s late: a redirect to another relay, and then the longest startup of a failover |
 | 344 | 1.8 s past it. Two relays kept passing the failover to a former leader for 3 s after a partition had healed. Not traced further |
 
+The new seeds 401 to 700 had seven failures. Four are stalls of this check, 0.1 to 2.9 s past their bounds, and three are in seeds without an overlap. [The list](../docs/simulation.md#failing-seeds) has them; none is fixed.
+
 ## Remaining steps
 
 1. Suspensions, late failovers without a stall, and the stalls of segment players are not judged.

@@ -131,6 +131,7 @@ void MeasureDisk(const std::filesystem::path& path) {
   const FileDescriptor file = OpenFile(path, O_RDONLY | O_DIRECT).value();
   const Instant start_time = ReadClock();
   std::vector<std::jthread> threads;
+  threads.reserve(kThreadCount);
   for (int index = 0; index < kThreadCount; ++index) {
     threads.emplace_back([&file, index] {
       struct alignas(4096) Block : std::array<char, (2_MiB).count()> {};
