@@ -1,5 +1,6 @@
 #include "net/http_router.h"
 
+#include <algorithm>
 #include <boost/url/pct_string_view.hpp>
 
 namespace wavelength {
@@ -109,7 +110,8 @@ const HttpRouter::Route* HttpRouter::FindRoute(ServerRequest& request) const {
 std::string HttpRouter::ListAllowedMethods(std::string_view target) const {
   std::vector<std::string_view> methods;
   for (const Route& route : routes_) {
-    if (!MatchPattern(route.pattern, target)) continue;
+    if (!MatchPattern(route.pattern, target) || std::ranges::count(methods, route.method) > 0)
+      continue;
     methods.emplace_back(route.method);
     if (route.method == "GET") methods.emplace_back("HEAD");
   }

@@ -4,6 +4,7 @@
 #include <google/protobuf/stubs/common.h>
 #include <spdlog/spdlog.h>
 
+#include <atomic>
 #include <boost/beast/core/string.hpp>
 #include <boost/url/grammar/hexdig_chars.hpp>
 #include <boost/url/parse.hpp>
@@ -23,6 +24,24 @@ namespace {
 constexpr Duration kLingerTimeout = 1s;
 // Every response starts with this.
 constexpr std::string_view kResponsePrefix = "HTTP/1.1 ";
+// A response with a smaller body takes no more memory than a request can.
+constexpr Bytes kMinLargeBodySize = 64_KiB;
+// A browser opens up to 6 connections to a server, so it is exempt from max_unsent_size.
+constexpr uint64_t kMaxExemptConnectionCount = 8;
+
+// Adds `size` to a server's total of unsent bytes for its lifetime.
+class UnsentSizeScope {
+ public:
+  UnsentSizeScope(std::atomic<int64_t>& total, int64_t size) : total_(total), size_(size) {
+    total_ += size_;
+  }
+  UnsentSizeScope(UnsentSizeScope&&) = delete;
+  ~UnsentSizeScope() { total_ -= size_; }
+
+ private:
+  std::atomic<int64_t>& total_;
+  const int64_t size_;
+};
 
 const std::string& GetHttpDate() {
   thread_local std::time_t cached_time = 0;
@@ -113,9 +132,11 @@ Status NormalizeTarget(std::string& target) {
 class HttpSession final : ServerRequest {
  public:
   HttpSession(const HttpServerOptions& options, const HttpRouter& router,
-              HttpConnection& connection, std::string peer, ConnectionSlot& slot)
+              std::atomic<int64_t>& unsent_size, HttpConnection& connection, std::string peer,
+              ConnectionSlot& slot)
       : options_(options),
         router_(router),
+        unsent_size_(unsent_size),
         connection_(connection),
         slot_(slot),
         connection_ip_(std::move(peer)) {
@@ -323,7 +344,17 @@ class HttpSession final : ServerRequest {
     }
   }
 
+  // Only a GET, because its client can repeat it.
+  bool ExceedsUnsentLimit(const HttpResponse& response) const {
+    return method == "GET" && Bytes(std::ssize(response.body)) >= kMinLargeBodySize &&
+           Bytes(unsent_size_.load()) >= options_.max_unsent_size &&
+           slot_.CountPeerConnections() > kMaxExemptConnectionCount;
+  }
+
   Task<Status> SendResponse(HttpResponse& response) {
+    if (ExceedsUnsentLimit(response)) {
+      response = MakeOverloadResponse("the server has reached its limit of unsent response bytes");
+    }
     keeps_alive_ = keeps_alive_ && connection_.is_message_complete();
     if (!keeps_alive_ || is_http_1_0) {
       response.headers.Add("Connection", keeps_alive_ ? "keep-alive" : "close");
@@ -337,6 +368,8 @@ class HttpSession final : ServerRequest {
     }
     std::string text = SerializeResponse(response, method == "HEAD");
     text.erase(0, std::exchange(sent_prefix_size_, 0));
+    std::string().swap(response.body);
+    const UnsentSizeScope unsent_scope(unsent_size_, std::ssize(text));
     if (method == "HEAD") response.file.reset();
     connection_.StartTimeout(options_.transfer_timeout);
     const std::function<void()> restart_wait = [this] { RestartPeerWait(); };
@@ -362,6 +395,7 @@ class HttpSession final : ServerRequest {
 
   const HttpServerOptions& options_;
   const HttpRouter& router_;
+  std::atomic<int64_t>& unsent_size_;  // Of all connections of the server, in bytes.
   HttpConnection& connection_;
   ConnectionSlot& slot_;
   const std::string connection_ip_;
@@ -375,10 +409,11 @@ class HttpSession final : ServerRequest {
 };
 
 Task<> ServeConnection(const HttpServerOptions& options, const HttpRouter& router,
-                       StreamSocket socket, std::string peer_ip, ConnectionSlot& slot) {
+                       std::atomic<int64_t>& unsent_size, StreamSocket socket, std::string peer_ip,
+                       ConnectionSlot& slot) {
   const Executor executor = co_await kCurrentExecutor;
   HttpConnection connection(executor, std::move(socket));
-  HttpSession session(options, router, connection, std::move(peer_ip), slot);
+  HttpSession session(options, router, unsent_size, connection, std::move(peer_ip), slot);
   co_await session.ServeRequests();
 }
 
@@ -390,9 +425,11 @@ Result<std::unique_ptr<TcpServer>> StartHttpServer(const HttpServerOptions& opti
   refusal.headers.Add("Connection", "close");
   return TcpServer::Start(
       options.listen,
-      [options, router = std::move(router)](StreamSocket socket, std::string peer_ip,
-                                            ConnectionSlot& slot) {
-        return ServeConnection(options, router, std::move(socket), std::move(peer_ip), slot);
+      [options, router = std::move(router),
+       unsent_size = std::make_shared<std::atomic<int64_t>>(0)](
+          StreamSocket socket, std::string peer_ip, ConnectionSlot& slot) {
+        return ServeConnection(options, router, *unsent_size, std::move(socket), std::move(peer_ip),
+                               slot);
       },
       SerializeResponse(refusal, false));
 }

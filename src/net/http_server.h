@@ -15,6 +15,9 @@ struct HttpServerOptions {
   Duration idle_timeout = 60s;   // Between the requests of a connection.
   // To receive a request once it has begun, and to transfer each block of a file or response.
   Duration transfer_timeout = 10s;
+  // While the unsent responses take this much memory, a peer with many connections gets 503 in
+  // place of a large one.
+  Bytes max_unsent_size = 256_MiB;
   bool allows_cross_origin = false;  // Adds the CORS fields and answers preflight requests.
   AddressSet trusted_proxies;        // Their X-Forwarded-For gives ServerRequest::peer_ip.
 };
