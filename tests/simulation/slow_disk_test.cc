@@ -14,7 +14,7 @@ SimulationPlan MakePlan(std::string_view disk_key, std::string_view faults) {
       topology = {{origin_count = 3 {}}}
       network = {{backbone_rtt_ms = 10, access_rtt_ms = 20, access_loss = 0.001}}
       admission = {{max_cache_fraction = 0}}
-      load = {{initial_viewer_count = 70, ramp_s = 1, early_stop_fraction = 0}}
+      load = {{initial_viewer_count = 70, ramp_s = 14, early_stop_fraction = 0}}
       fault = [{}])",
                                     disk_key, faults),
                         {})
