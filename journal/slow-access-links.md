@@ -34,7 +34,7 @@ The *steady* title has groups of pictures of 4.5 to 7.5 Mb/s. The generated titl
 | That build with a keyframe every second; with HLS players | 4, 4 and 9; 2, 5 and 4 |
 | That build with the steady title; with HLS players | 6, 8 and 8; none in three seeds |
 | `bench`, that build: generated titles; the steady title | 7 of 40; 3 of 80 |
-| `bench`, with 250 instead of 500 ms in the socket: the steady title, three seeds | 1, 0 and 1 of 80 |
+| `bench`, with 250 instead of 500 ms in the socket: the steady title, three seeds | 1, 0 and 1 of 80. A later build: 1, 6 and 0. `bench` does not record what each had buffered |
 | The same with generated titles | 6 of 40; the last played the top rendition 41 s after the recovery |
 
 The simulated socket takes 512 KiB, which is 1.4 s of the slow link. A real one takes 256 KiB beyond what is in flight.
