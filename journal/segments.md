@@ -67,22 +67,4 @@ has no connection while its buffer is full.
 
 The target there is 97%. A stopped player holds its reservation for 9 s, which is about 1.5% of that load, and a start needs a higher rate.
 
-## Remaining steps
-
-`http.serves_hls` stays off until the first two are done, because each can stall an admitted viewer.
-
-1. **Pauses.** An expired lease should pause the stream and keep its floor, as for a set-top, unless the player has closed its request. Today it parks the stream. In a simulated
-   scenario with full links, a player that resumed after 40 s, just before a drop of 40%, was refused for 27 s, and then stalled for 52 ms. The history shows only the stall, because
-   the generated player records such a refusal as a suspension.
-2. **Invisible seeks.** A forward seek within the buffer, or to the next segment between two requests, takes its distance from the guard time until the next visible seek.
-   Sweeps of 500 seeds with `--hls-fraction 0.5` have had up to one such stall, of 0.23 and 0.63 s (seed 72, just before `aee89cfb`). The generated player makes no seek within its buffer. CMCD's buffer length would reveal it,
-   and would let a retry keep its clock without evidence of a failure.
-3. **The first request.** A browser takes over 250 ms from its admission to its first segment, so most plays are planned twice, and the audit record shows a `seek`. Start the reservation later instead.
-4. **Playlists.** Each media playlist crosses the leader's link, about 100 kB for two hours. It depends only on the title's version and the start position, so relays can cache it.
-5. **A drained relay** is idle without streams, but may still redirect. Its drain should also wait until `SegmentRouter` has no route.
-6. **Relay CPU time** for each GB was not measured. A segment costs two HTTP requests and two changes of thread.
-7. **The matrices and `compare_hls`** need `load.hls_fraction`, and a bound for a silent relay. The default seeds of `simulate` have no segment player.
-   In that sweep with them, seed 163 also overbooked an undeclared link by 4%, at a set-top's failover just after all relays had been paused during the link's drop. It was not traced.
-8. **CMAF and DASH.** A segment is a range between two entries of the keyframe table in every format, and the plan states its size. If an origin emits CMAF with audio and video of one
-   segment adjacent, a plan needs one size for each track, and a session one request queue for each; the schedule and the lead stay as they are. Audio must share the video's byte budget.
-   The stream's format then belongs in `StreamRequest`, and in the read request.
+[Skips, pauses and later measurements](segment-skips-and-pauses.md) have their own entry.

@@ -112,6 +112,27 @@ def test_a_browser_gets_a_position_track(cluster):
     assert send_request("GET", track_url + "000").status == 400
 
 
+def test_a_drain_waits_for_a_redirected_player(cluster):
+    url = list_segment_urls(get_master_url(cluster, "title-0", "redirected"))[0]
+
+    def find_redirecting_relay():
+        assert send_request("GET", url).status == 302
+        nodes = cluster.send_request("GET", "/v1/resources", as_operator=True).json()["nodes"]
+        return next((node["name"] for node in nodes
+                     if url.startswith(node["url"] + "/") and node["redirected_player_count"]), None)
+
+    relay = wait_until(find_redirecting_relay)
+
+    def is_drain_waiting():
+        assert send_request("GET", url).status == 302
+        return "redirects" in cluster.run_command("drain", relay, "--timeout", 1, check=False).stderr
+
+    try:
+        wait_until(is_drain_waiting)
+    finally:
+        cluster.run_command("drain", relay, "--undo")
+
+
 def test_play_call_returns_a_manifest_url_that_a_takedown_ends(cluster):
     body = {"title": "title-0", "format": "hls", "position_s": 21}
     stream = cluster.send_request("POST", "/v1/streams", body).json()
