@@ -45,7 +45,7 @@ After a pause a player's buffer is full, so it falls behind the plan for an empt
 
 ## Starts and playlists
 
-A first request was planned again if the plan was over 250 ms old. The limit is now the reservation's tolerance less four round trips: 0 of 28 browser plays on `regional` were planned twice.
+A first request was planned again if the plan was over 250 ms old. The limit is now the reservation's tolerance less four round trips: 1 of 35 browser plays on `regional` was planned twice.
 On `rural` most still are, as a `reconnect`. A later reservation would have needed the relay to delay an early player.
 
 A relay's cache of media playlists would miss for most of 60,000 titles. The leader instead sends runs of equal durations, which is one line for most titles, and needs no state.

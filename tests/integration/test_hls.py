@@ -118,14 +118,15 @@ def test_a_drain_waits_for_a_redirected_player(cluster):
     def find_redirecting_relay():
         assert send_request("GET", url).status == 302
         nodes = cluster.send_request("GET", "/v1/resources", as_operator=True).json()["nodes"]
-        return next((node["name"] for node in nodes
-                     if url.startswith(node["url"] + "/") and node["redirected_player_count"]), None)
+        [node] = [node for node in nodes if url.startswith(node["url"] + "/")]
+        return node["redirected_player_count"] and node["name"]
 
     relay = wait_until(find_redirecting_relay)
 
     def is_drain_waiting():
         assert send_request("GET", url).status == 302
-        return "redirects" in cluster.run_command("drain", relay, "--timeout", 1, check=False).stderr
+        result = cluster.run_command("drain", relay, "--timeout", 1, check=False)
+        return "redirects" in result.stderr
 
     try:
         wait_until(is_drain_waiting)
