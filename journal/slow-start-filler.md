@@ -21,4 +21,4 @@ Browsers cannot set that field, and clients of 0.3.0 do not call relays, so neit
 | Without | 205/314 | 202/329 | 200/307 |
 | With | 182/324 | 187/330 | 191/345 |
 
-The median gains 9 to 23 ms, and **still misses the target of 150 ms**: 100 ms are the handshakes and the decision, and the burst still takes four flights. The p99 was 1 to 38 ms higher, with about 500 plays in a run.
+With the bound of 1%, a fourth run had 186/335. The median gains 9 to 23 ms, and **still misses the target of 150 ms**: 100 ms are the handshakes and the decision, and the burst still takes four flights. The p99 was 1 to 38 ms higher, with about 500 plays in a run.

@@ -117,6 +117,7 @@ counted like steal. B and C have the correction of limits, and D also the rules 
 | `undeclared_two_sites` | 0.35/0.46, 3.3% |  | 0.36/0.49, 2.6% |  |
 
 Between A and B, `undeclared_overlapping` also had 0.60 s and 4.4%, and with seed 2, 0.52 s and **7.7%**. Three cases beside eight busy loops admitted too few viewers to test anything. The runs with three clusters are in [the options](#options).
+On the last build, `steady` and `declared_steady` ran together for 620 s without a limit, a late-delivery link or a violation.
 The other cases, `peak` and `rural` did not run.
 
 ## Remaining work
@@ -124,4 +125,5 @@ The other cases, `peak` and `rural` did not run.
 1. Repeat the site's drop on separate machines, with the leader's slots.
 2. A process that delays packets and waits for a CPU, such as `bench`'s delay line, shows no steal. With `half_of_relays_fail` on four overloaded cores, one ingress and one shared link still got false limits.
 3. Nodes that run for 20 ms of every 100 still do not clear a shared link's drop in 2 s.
-4. The estimate behind a second queue is still up to 10% off, and that of an idle relay's egress up to 17%.
+4. The estimate behind a second queue is still up to 10% off.
+5. In `egress3_idle_drop`, 1,650 plays arrive in 0.5 s, and their handshakes probably count as lost capacity. The correction then lowers the limit further, so it is 13 to 17% too low for 6 s (three runs), against 4% without the correction (one run). In two of those three runs, healthy relays got a limit 11 to 17% too low as well.
