@@ -1,9 +1,12 @@
 """CMAF from /v1/titles/ID/manifest.mpd and master.m3u8, without a browser."""
 
+import contextlib
+import http.client
 import re
+import socket
 import subprocess
 from concurrent.futures import ThreadPoolExecutor
-from urllib.parse import urljoin
+from urllib.parse import urljoin, urlsplit
 from xml.etree import ElementTree
 
 import pytest
@@ -23,7 +26,7 @@ TITLES = {
         f"{VIDEO.format(5)} -vf select='lt(mod(n,40),25)' -fps_mode passthrough", 0),
     # Its last segment is one picture, without audio.
     "ladder-surround-short-audio": (
-        f"{VIDEO.format(4.04)} {TONE.format(440, 3.8)} -ac 6 -bf 0 -g 50 -sc_threshold 0", 1),
+        f"{VIDEO.format(4.04)} {TONE.format(440, 3.95)} -ac 6 -bf 0 -g 50 -sc_threshold 0", 1),
     "ladder-early-audio": (
         f"-itsoffset 0.6 {VIDEO.format(4)} {TONE.format(440, 4.6)} -g 25 -fps_mode passthrough"
         " -x264-params slices=3", 1),
@@ -101,6 +104,19 @@ def test_manifests_name_every_track(cluster):
     assert send_request("GET", segment_url).body.startswith(b"WEBVTT\nX-TIMESTAMP-MAP=MPEGTS:7200,")
 
 
+def test_audio_that_changes_its_channels_plays_only_as_ts(cluster, tmp_path):
+    path = tmp_path / "changing.ts"
+    path.write_bytes(b"".join(subprocess.check_output(
+        f"ffmpeg -v error {VIDEO.format(2)} {TONE.format(440, 2)} -c:v libx264 -bf 0 -c:a aac -ac "
+        f"{channel_count} -output_ts_offset {offset_s} -f mpegts -".split())
+        for channel_count, offset_s in ((6, 1), (2, 3))))
+    assert "container=ts" in run_ingest(cluster, "--ladder", path).stderr
+    response = send_request("GET", get_dash_url(cluster, "changing", "changing-dash"))
+    assert response.status == 400 and "changes its channels" in response.json()["detail"]
+    [url] = list_playlist_urls(get_master_url(cluster, "changing", "changing-hls"))
+    assert url.endswith("/hls/media.m3u8")
+
+
 def test_a_takedown_ends_every_file_of_the_stream(cluster):
     url = get_directory_url(cluster, "dubbed", "takedown")
     assert follow_redirect(url + "video-0-0.m4s").status == 200
@@ -109,6 +125,22 @@ def test_a_takedown_ends_every_file_of_the_stream(cluster):
     for name in ("audio0-0-0.m4s", "audio0-0-3.m4s", "video-0-3.m4s", "video.mp4", "audio0.mp4",
                  "audio0.m3u8", "text0.vtt", "text0.webvtt", "manifest.mpd"):
         assert follow_redirect(url + name).json()["reason"] == "stream_taken_down", name
+
+
+def test_a_slow_reader_gets_every_frame(cluster):
+    url = get_directory_url(cluster, "dubbed", "slow")
+    location = urlsplit(send_request("GET", url + "video-0-0.m4s").headers["Location"])
+    with contextlib.closing(http.client.HTTPConnection(location.netloc)) as connection:
+        connection.sock = socket.socket()
+        connection.sock.setsockopt(socket.SOL_SOCKET, socket.SO_RCVBUF, 1024)
+        connection.sock.settimeout(30)
+        connection.sock.connect((location.hostname, location.port))
+        connection.request("GET", f"{location.path}?{location.query}")
+        body = connection.getresponse().read()
+    data = send_request("GET", url + "video.mp4").body + body
+    result = subprocess.run("ffmpeg -v error -xerror -i - -f framemd5 -".split(), input=data,
+                            capture_output=True, check=True)
+    assert result.stdout.count(b"\n0,") == 50
 
 
 def test_audio_without_its_video_is_limited(cluster):

@@ -62,7 +62,8 @@ struct TestTitle {
     for (int frame = 25 * static_cast<int>(index); frame < 25 * (index + 1.0); ++frame) {
       const TsTicks time = frame * 40ms;
       std::string unit = '\0' + start_code + "\x09\xF0";
-      if (frame % 25 == 0) unit += '\0' + start_code + kTestSps + start_code + kTestPps;
+      if (frame % 25 == 0)
+        unit += fmt::format("{0}{1}{2}{1}{3}", '\0', start_code, kTestSps, kTestPps);
       unit += start_code + MakeSlice(frame) + std::string(frame % 3, '\0');
       bytes += MakeTsPackets(kVideoPid, first_dts + time, first_dts + time + 80ms, unit);
       for (int first = 0; first < audio_frame_count; first += 5) {

@@ -176,11 +176,11 @@ std::string CmafTracks::FormatVideoInitSegment() const {
       writer.WriteInteger(picture.width, 2);
       writer.WriteInteger(picture.height, 2);
       writer.WriteWords({kResolution, kResolution, 0});
-      writer.WriteInteger(/*frame_count=*/1, 2);
+      writer.WriteInteger(1, 2);  // One frame in each sample.
       writer.WriteZeros(32);
       writer.WriteWords({0x18FFFF});  // 24 bits for each pixel.
       writer.WriteBox("avcC", [&] {
-        writer.WriteInteger(/*version=*/1, 1);
+        writer.WriteInteger(1, 1);  // Its version.
         writer.WriteBytes(GetProfileBytes(sps_units[0]));
         writer.WriteInteger(0xFF, 1);  // A NAL unit's length has 4 bytes.
         WriteParameterSets(writer, 0xE0, sps_units);
@@ -205,7 +205,7 @@ std::string CmafTracks::FormatAudioInitSegment(size_t audio_index) const {
     writer.WriteBox("mp4a", [&] {
       writer.WriteWords({0, /*data_reference_index=*/1, 0, 0});
       writer.WriteInteger(format.GetChannelCount(), 2);
-      writer.WriteInteger(/*sample_size=*/16, 2);
+      writer.WriteInteger(16, 2);  // Bits in each sample.
       writer.WriteWords({0, sample_rate <= UINT16_MAX ? sample_rate << 16 : 0});
       // Each descriptor of ISO/IEC 14496-1 starts with its tag and its size.
       writer.WriteBox("esds", [&] {
