@@ -30,7 +30,7 @@ The client is unchanged. The 976 stalls after the takeover were not reproduced e
 | A link's price reads a recent copy of its peaks. It had waited for the ledger's worker at each play | The steady core thread fell from 0.25 to 0.18 |
 | The worker takes each claim that is not nearly full, instead of all or none of a stream's | A drop at 60%: 3.7 to 3.3 s, in one pair |
 | Seven of eight failovers skip to the forced options while a region is full | With the pacing of resumed calls, 18 of 30 relays: 8.5 to 4.7 s |
-| A replay plans only each stream's last record, in the order of relays | The benchmark's log, which has few superseded records: 5.8 to 4.2 s. `bench-control` on four shared cores: over 22 s to 8.4 s |
+| A replay plans only each stream's last record, in the order of relays | The benchmark's log, which has few superseded records: 5.8 to 4.2 s. `bench-control` on four shared cores: over 22 s to 14 s, and 8.4 s once the emulated relays no longer took the replaying controller for the leader |
 
 Three threads also verify the titles during a long replay. That took 0.19 s of the core for 2,000 titles; the gain at 60,000 is not measured.
 
@@ -66,6 +66,19 @@ other function above 8%.
 | A region with a fallback loses its relays | Whole, with a shorter outage | 0.4 s | None |
 
 Those 15 stalls came with 14 changes of a limit on the full survivors, although no link had dropped. Neither the smaller runs nor three seeds of `simulate` had a stall, and the cause is not traced.
+
+## Toward a million streams
+
+One run of `bench-control --relay-calls` on four shared cores, with titles of 1.3 Mb/s instead of the target's 5, and links that stay far from full:
+
+| | Measured | Target |
+|---|---|---|
+| A ramp of 7,400 plays a second | All admitted up to about 450,000 streams; 19% shed at 900,000 | 10,000 a second |
+| 923,000 streams and 1,000 plays a second | p99 31 ms | 25 ms, at ten times the plays |
+| The leader is killed | No call is refused; the slowest takes 1.2 s | 1.5 s |
+| It restarts | 29.6 s, of which about 12 read the log and the rest restore the streams | 5 s |
+
+Restoring a stream takes the core about 15 µs, mostly in cache misses, so 5 s needs several threads or a snapshot of the ledger itself.
 
 ## Not chosen
 
