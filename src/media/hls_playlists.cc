@@ -16,6 +16,8 @@ namespace {
 // Audio that starts within this time of the video's first decode time is taken to start with it.
 // That covers the delay of two reordered frames at 24 frames a second.
 constexpr TsTicks kMaxAudioShift = 90ms;
+// hls.js never begins a playback of CMAF that has only a few frames before the title's end.
+constexpr Duration kMinTimeAfterStart = 1s;
 
 // The start of each segment, and the end of the last.
 std::vector<Duration> ListVideoTimes(RenditionLadder ladder) {
@@ -85,6 +87,7 @@ std::string FormatSegmentList(RenditionLadder ladder, std::span<const Duration> 
                               Duration start_time, std::string_view map_tag,
                               std::string_view url_prefix, std::string_view url_suffix) {
   std::string text = FormatPlaylistHeader(map_tag.empty() ? 3 : 6, FindTargetDuration(ladder));
+  start_time = std::min(start_time, ladder[0].duration() - kMinTimeAfterStart);
   if (start_time > 0s) {
     text += fmt::format("#EXT-X-START:TIME-OFFSET={:.6f}\n", ToSeconds(start_time));
   }

@@ -149,6 +149,11 @@ def test_play_call_returns_a_manifest_url_that_a_takedown_ends(cluster):
         assert send_request("GET", url).json()["reason"] == "stream_taken_down"
 
 
+def test_a_playlist_starts_at_least_one_second_before_the_end(cluster):
+    [url] = list_playlist_urls(get_master_url(cluster, "title-0", "end", "&position_s=119.95"))
+    assert "#EXT-X-START:TIME-OFFSET=119.0" in send_request("GET", url).body.decode()
+
+
 def test_invalid_requests_are_refused(cluster):
     for query in ("&window_s=3", "&window_s=soon"):
         response = send_request("GET", get_master_url(cluster, "title-0", "invalid", query))
