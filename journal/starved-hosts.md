@@ -126,4 +126,4 @@ The other cases, `peak` and `rural` did not run.
 2. A process that delays packets and waits for a CPU, such as `bench`'s delay line, shows no steal. With `half_of_relays_fail` on four overloaded cores, one ingress and one shared link still got false limits.
 3. Nodes that run for 20 ms of every 100 still do not clear a shared link's drop in 2 s.
 4. The estimate behind a second queue is still up to 10% off.
-5. In `egress3_idle_drop`, 1,650 plays arrive in 0.5 s, and their handshakes probably count as lost capacity. The correction then lowers the limit further, so it is 13 to 17% too low for 6 s (three runs), against 4% without the correction (one run). In two of those three runs, healthy relays got a limit 11 to 17% too low as well.
+5. In `egress3_idle_drop`, 1,650 plays arrive in 0.5 s, and their handshakes probably count as lost capacity. A correction of up to 10% lowered the limit further, to 13 to 17% below the link for 6 s (three runs), against 4% in the one run of build A. It now corrects at most 6%, and did not act in three more runs, but the first estimates there were 6, 13 and 14% too low. In three of those six runs, healthy relays also got limits 7 to 17% too low. Whether the fewer socket readings or the filler contribute was not traced.

@@ -17,8 +17,8 @@ constexpr Duration kMinBusyTime = 600ms;
 constexpr Duration kMaxBusyTime = 3s;
 // Reservations exceed the link below kUsableGoodputFraction of the limit. The rest is a margin.
 constexpr double kMaxCorrectedFraction = kUsableGoodputFraction + 0.005;
-// A greater shortfall is a new drop, whose start must not count in its rate.
-constexpr double kMinCorrectedFraction = 0.9;
+// A greater shortfall is no counting error, but a new drop or a burst of other traffic.
+constexpr double kMinCorrectedFraction = 0.94;
 
 }  // namespace
 
