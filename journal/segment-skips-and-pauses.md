@@ -60,6 +60,11 @@ Most others were skips that were detected late. Correcting those two rules of th
 | `fault_matrix` | 34 of 36 cases keep every promise. `relay_without_origins` has a failover of 3.14 s. In `controller_without_relays`, two players stall for up to 0.7 s; the traced one skipped during the takeover |
 | `drop_matrix profile` | 97 of 118 runs meet every target. Drops with a target of 2 s clear within 0.55 s. One run has a violation, which is two stalls of one viewer. The other misses are mostly stalls within a failover's bound with buffers of 1 MiB or less, suspensions after deep drops, and recoveries of over 60 s |
 
+## A silent relay
+
+hls.js had not continued 200 s after its serving relay was stopped, in one run; two others ended at 140 s. The leader had parked the stream, and logged no later plan. The other three relays
+were full, so the request after its timeout of 120 s may have been refused. That was not traced.
+
 ## Relay CPU time
 
 `bench` with TLS, 200 viewers of 2 Mb/s on two relays, synthetic segments, one run of each at the same time: 2.85 s for each GB played, against 2.25 s for set-tops.
