@@ -2,6 +2,11 @@
 
 #include <fmt/format.h>
 
+#include <algorithm>
+#include <iterator>
+#include <utility>
+#include <vector>
+
 #include "base/number_text.h"
 
 namespace wavelength {
@@ -12,6 +17,30 @@ constexpr std::string_view kPositionSegmentExtension = ".vtt";
 // The track continues after the title's end for longer than any player's window, which is at most
 // 600 s in hls.js. So the requests do not stop before the playout does.
 constexpr Duration kTrackExtension = 640s;
+
+int64_t CountSegments(Duration title_duration) {
+  return (title_duration + kTrackExtension + kPositionSegmentDuration - 1us) /
+         kPositionSegmentDuration;
+}
+
+// A request for the playlist needs no credential, so it must cost only a copy.
+struct PlaylistPrefixes {
+  std::string text;           // Of the longest playlist, without its end tag.
+  std::vector<size_t> sizes;  // Of each prefix of `text`, by its number of segments.
+};
+
+PlaylistPrefixes FormatPlaylistPrefixes() {
+  std::string text =
+      fmt::format("#EXTM3U\n#EXT-X-VERSION:3\n#EXT-X-PLAYLIST-TYPE:VOD\n#EXT-X-TARGETDURATION:{}\n",
+                  kPositionSegmentDuration / 1s);
+  std::vector<size_t> sizes{text.size()};
+  for (int64_t index = 0; index < CountSegments(kMaxPositionTrackDuration); ++index) {
+    fmt::format_to(std::back_inserter(text), "#EXTINF:{},\n{}{}\n", kPositionSegmentDuration / 1s,
+                   index, kPositionSegmentExtension);
+    sizes.push_back(text.size());
+  }
+  return {std::move(text), std::move(sizes)};
+}
 
 }  // namespace
 
@@ -28,15 +57,10 @@ std::string FormatPositionTrackTag(std::string_view group_id, std::string_view m
 }
 
 std::string FormatPositionPlaylist(Duration title_duration) {
-  std::string text =
-      fmt::format("#EXTM3U\n#EXT-X-VERSION:3\n#EXT-X-PLAYLIST-TYPE:VOD\n#EXT-X-TARGETDURATION:{}\n",
-                  kPositionSegmentDuration / 1s);
-  for (int index = 0; kPositionSegmentDuration * index < title_duration + kTrackExtension;
-       ++index) {
-    fmt::format_to(std::back_inserter(text), "#EXTINF:{},\n{}{}\n", kPositionSegmentDuration / 1s,
-                   index, kPositionSegmentExtension);
-  }
-  return text + "#EXT-X-ENDLIST\n";
+  static const PlaylistPrefixes prefixes = FormatPlaylistPrefixes();
+  const size_t size =
+      prefixes.sizes[CountSegments(std::min(title_duration, kMaxPositionTrackDuration))];
+  return prefixes.text.substr(0, size) + "#EXT-X-ENDLIST\n";
 }
 
 std::optional<uint32_t> ParsePositionSegmentName(std::string_view name) {
