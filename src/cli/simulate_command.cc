@@ -81,11 +81,13 @@ Status ExecuteSimulate(const SimulateArguments& arguments) {
 
 CommandAction ConfigureSimulate(CLI::App& command) {
   const auto arguments = std::make_shared<SimulateArguments>();
-  const std::map<std::string, FaultProfile> profiles{{"none", FaultProfile::kNone},
-                                                     {"single", FaultProfile::kSingle},
-                                                     {"overlapping", FaultProfile::kOverlapping},
-                                                     {"correlated", FaultProfile::kCorrelated},
-                                                     {"starvation", FaultProfile::kStarvation}};
+  const std::map<std::string, FaultProfile> profiles{
+      {"none", FaultProfile::kNone},
+      {"single", FaultProfile::kSingle},
+      {"overlapping", FaultProfile::kOverlapping},
+      {"correlated", FaultProfile::kCorrelated},
+      {"overlapping-groups", FaultProfile::kOverlappingGroups},
+      {"starvation", FaultProfile::kStarvation}};
   CLI::Option* scenario =
       command.add_option("SCENARIO", arguments->scenario_file,
                          "A scenario file (default: each seed draws a scenario)");

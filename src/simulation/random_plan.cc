@@ -24,7 +24,7 @@ class PlanGenerator {
     using enum FaultProfile;
     const FaultProfile profile = requested_profile.value_or(
         ChooseOption({kNone, kSingle, kSingle, kOverlapping, kOverlapping}));
-    plan_.has_correlated_faults = profile == kCorrelated;
+    plan_.has_correlated_faults = profile == kCorrelated || profile == kOverlappingGroups;
     scenario_.duration = DrawDuration(25, 50);
     plan_.model.parked_stream_retention = 50s;
     scenario_.measurement_window = {0s, scenario_.duration};
@@ -32,10 +32,9 @@ class PlanGenerator {
     DrawLoad();
     plan_.model.network_latency = ChooseOption({100us, 500us, 3000us});
     plan_.model.store_error_probability = profile == kNone ? 0 : ChooseOption({0.0, 0.02});
-    plan_.has_overlapping_faults = profile == kOverlapping || profile == kStarvation;
+    plan_.has_overlapping_faults =
+        profile == kOverlapping || profile == kStarvation || profile == kOverlappingGroups;
     plan_.checks_targets = !plan_.has_overlapping_faults && !plan_.has_correlated_faults;
-    // A further group then fails before the last has returned, so too few nodes may survive.
-    if (profile == kCorrelated) plan_.has_overlapping_faults = scenario_.seed % 2 == 0;
     if (profile != kNone) DrawFaults();
     DrawSlowParts();
     scenario_.network =

@@ -14,6 +14,9 @@ enum class FaultProfile {
   // As kSingle, but a group of nodes fails at once. The others can carry every stream, so no
   // stall is excused. Only on request.
   kCorrelated,
+  // As kCorrelated, but a further group fails before the last has returned, so too few nodes may
+  // survive. Only on request.
+  kOverlappingGroups,
 };
 
 // Draws a small cluster, its settings, a load near its capacity, and faults. An absent `profile`

@@ -97,6 +97,13 @@ TEST_P(GroupFailureTest, NobodyStalls) {
 }
 INSTANTIATE_TEST_SUITE_P(Seeds, GroupFailureTest, testing::Range(1, 13));
 
+using OverlappingGroupFailureTest = testing::TestWithParam<int>;
+TEST_P(OverlappingGroupFailureTest, NobodyStallsBesideSurvivingCapacity) {
+  const SimulationPlan plan = DrawSimulationPlan(GetParam(), FaultProfile::kOverlappingGroups);
+  EXPECT_THAT(RunSimulation(plan).value().violations, testing::IsEmpty());
+}
+INSTANTIATE_TEST_SUITE_P(Seeds, OverlappingGroupFailureTest, testing::Range(2, 13, 2));
+
 TEST(SimulationTest, AFullSharedLinkDoesNotHideAnOriginWithoutCpuTime) {
   constexpr std::string_view kScenario = R"(
       seed = 4
@@ -262,7 +269,7 @@ TEST(SimulationTest, FiveShardsQueueNoPlayOnOriginsThatFillWithinSeconds) {
       load = {plays_per_second = 150})";
   SimulationPlan plan{ParseScenario(kScenario, {}).value()};
   plan.steal.max_fraction = 0.5;
-  for (uint64_t seed = 1; seed <= 4; ++seed) {
+  for (uint64_t seed = 1; seed <= 20; ++seed) {
     SCOPED_TRACE(seed);
     plan.scenario.seed = seed;
     const SimulationResult result = RunSimulation(plan).value();
