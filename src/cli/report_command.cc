@@ -179,7 +179,7 @@ CommandAction ConfigureReport(CLI::App& command) {
       ->required();
   command.add_option("--until", options->until, "Its end, in the same forms (default: now)");
   command.add_option("--title-count", options->title_count, "Titles in the table, by their plays")
-      ->check(CLI::NonNegativeNumber)
+      ->check(CLI::Range(0, 1'000'000))
       ->capture_default_str();
   return [options] { return RunReport(*options); };
 }

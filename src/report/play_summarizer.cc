@@ -1,6 +1,7 @@
 #include "report/play_summarizer.h"
 
 #include <algorithm>
+#include <array>
 
 #include "protocol/api_codec.h"
 
@@ -9,8 +10,17 @@ namespace {
 
 // A leader can sum a viewer's playback reports for a minute, so they can follow the stream's end.
 constexpr Duration kMaxReportDelay = 70s;
-// A refusal for another reason can precede the check of its region, which is then a viewer's text.
+// Bounds the memory for the regions that only refusals name.
 constexpr size_t kMaxRegionCount = 1000;
+
+// A refusal for another reason can precede the check of its region, which is then a viewer's text.
+bool ConfirmsRegion(std::string_view reason) {
+  using enum ProblemReason;
+  return std::ranges::count(
+             std::array{kRegionClosed, kNoCapacity, kNoBackup, kNoCpuTime, kQueueFull,
+                        kQueueTimeout, kNodeUnavailable, kBufferTooSmall},
+             reason, GetReasonName) > 0;
+}
 
 }  // namespace
 
@@ -43,6 +53,7 @@ void PlaySummarizer::AddStreamRecord(const pb::StreamRecord& record) {
     // A later play with the same Idempotency-Key has the same stream ID.
     if (entry != plays_.end()) ClosePlay(entry->second);
     const pb::StreamRequest& request = reservation.request();
+    report_.confirmed_regions.insert(request.region());
     entry = plays_
                 .insert_or_assign(record.stream_id(), Play{&report_.regions[request.region()],
                                                            &report_.titles[request.title_id()]})
@@ -71,9 +82,11 @@ void PlaySummarizer::AddStreamRecord(const pb::StreamRecord& record) {
 
 void PlaySummarizer::AddRefusal(const pb::RefusalRecord& refusal) {
   const std::string& region = refusal.request().region();
-  const bool has_region =
-      refusal.reason() != GetReasonName(ProblemReason::kUnknownRegion) &&
-      (report_.regions.size() < kMaxRegionCount || report_.regions.contains(region));
+  const bool is_confirmed = ConfirmsRegion(refusal.reason());
+  if (is_confirmed) report_.confirmed_regions.insert(region);
+  const bool has_region = refusal.reason() != GetReasonName(ProblemReason::kUnknownRegion) &&
+                          (is_confirmed || report_.regions.size() < kMaxRegionCount ||
+                           report_.regions.contains(region));
   const int64_t count = int64_t{refusal.repeat_count()} + 1;
   report_.regions[has_region ? region : ""].AddRefusals(refusal.reason(), count);
   report_.titles[refusal.request().title_id()].AddRefusals(refusal.reason(), count);

@@ -101,14 +101,19 @@ json::object PlayTotals::DescribeFigures() const {
 void PlayReport::AddReport(const PlayReport& other) {
   for (const auto& [name, totals] : other.regions) regions[name].AddTotals(totals);
   for (const auto& [name, totals] : other.titles) titles[name].AddTotals(totals);
+  confirmed_regions.insert(other.confirmed_regions.begin(), other.confirmed_regions.end());
 }
 
 json::object PlayReport::DescribeGroups() const {
   PlayTotals total;
-  for (const auto& [name, totals] : regions) total.AddTotals(totals);
+  std::map<std::string, PlayTotals> listed_regions;
+  for (const auto& [name, totals] : regions) {
+    total.AddTotals(totals);
+    listed_regions[confirmed_regions.contains(name) ? name : ""].AddTotals(totals);
+  }
   json::object groups;
   groups["total"] = total.DescribeFigures();
-  groups["regions"] = DescribeByPlayCount("region", regions);
+  groups["regions"] = DescribeByPlayCount("region", listed_regions);
   groups["titles"] = DescribeByPlayCount("title", titles);
   return groups;
 }

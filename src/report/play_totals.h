@@ -3,6 +3,7 @@
 #include <boost/container/small_vector.hpp>
 #include <boost/json/object.hpp>
 #include <map>
+#include <set>
 #include <string>
 
 #include "report/duration_histogram.h"
@@ -49,6 +50,8 @@ class PlayTotals {
 struct PlayReport {
   std::map<std::string, PlayTotals, std::less<>> regions;
   std::map<std::string, PlayTotals, std::less<>> titles;
+  // Those that a leader has accepted. Any other name in `regions` may be a viewer's text.
+  std::set<std::string> confirmed_regions;
 
   void AddReport(const PlayReport& other);
   // Has "total", and "regions" and "titles" in descending order of their plays.

@@ -166,6 +166,23 @@ TEST_F(PlaySummarizerTest, KeepsOnlyRecentPlaysAndEstimatesPercentilesWithinOneP
   EXPECT_NEAR(total.at("startup_p99_ms").to_number<double>(), 9900, 99);
 }
 
+TEST_F(PlaySummarizerTest, ListsOnlyRegionsThatALeaderHasAccepted) {
+  AddRefusal("unknown_title");
+  AddPlay(1);
+  for (int index = 0; index < 2000; ++index) {
+    region = "(all)" + std::string(index, ' ');
+    AddRefusal("unknown_title");
+  }
+  region = "south";
+  AddRefusal("node_unavailable");
+  const json::value report = FinishReport();
+  std::map<std::string, int64_t> refusal_counts;
+  for (const json::value& row : report.at("regions").as_array())
+    refusal_counts[std::string(row.at("region").as_string())] = row.at("refusal_count").as_int64();
+  EXPECT_EQ(refusal_counts,
+            (std::map<std::string, int64_t>{{"", 2000}, {"north", 1}, {"south", 1}}));
+}
+
 TEST_F(PlaySummarizerTest, BoundsTheRegionsThatRefusalsNameAndSurvivesHugeReports) {
   AddPlay(1);
   for (int index = 0; index < 2000; ++index) {
