@@ -142,8 +142,10 @@ struct Planner::Components {
     LedgerResource& link = ledger.GetResource(*shortage.resource);
     const OtherShards others = link.budget.GetOtherShards(ledger.now());
     const bool lacks_measurement = shortage.reason == RefusalReason::kUnmeasured;
-    const double other_spare =
-        others.spare_fraction * (lacks_measurement ? others.measured : others.limit);
+    // A donation rests on notices that may be outdated, so its receiver may not require it.
+    const double other_spare = lacks_measurement
+                                   ? others.spare_fraction * others.measured
+                                   : others.spare_fraction * others.limit + others.limit_in_transit;
     if (other_spare <= 0) return false;
     const double own_spare = std::max(1 - ComputeRequiredFraction(ledger, link.id), 0.0) *
                              (lacks_measurement ? link.budget.measured : link.budget.limit);
@@ -688,14 +690,16 @@ void Planner::SetOtherShards(ResourceId link, const OtherShardsState& state, Led
   Ledger& ledger = components_->ledger;
   const LoadUnits limit = ledger.scale().ConvertCapacity(state.limit.count());
   ResourceBudget& budget = ledger.GetResource(link).budget;
-  budget.other_shards = {.measured = ledger.scale().ConvertCapacity(state.measured.count()),
-                         .limit = limit,
-                         .floor_limit = ledger.ComputeFloorLimit(limit),
-                         .spare_fraction = state.spare_fraction,
-                         .transient_fraction = state.transient_fraction,
-                         .first_arrival_time = state.first_arrival_time,
-                         .has_returning_viewers = state.has_returning_viewers,
-                         .expiry = end_time};
+  budget.other_shards = {
+      .measured = ledger.scale().ConvertCapacity(state.measured.count()),
+      .limit = limit,
+      .limit_in_transit = ledger.scale().ConvertCapacity(state.limit_in_transit.count()),
+      .floor_limit = ledger.ComputeFloorLimit(limit),
+      .spare_fraction = state.spare_fraction,
+      .transient_fraction = state.transient_fraction,
+      .first_arrival_time = state.first_arrival_time,
+      .has_returning_viewers = state.has_returning_viewers,
+      .expiry = end_time};
   const auto load =
       static_cast<LoadUnits>((1 - state.spare_fraction) * budget.other_shards.measured);
   budget.max_other_shards_load = std::max(budget.max_other_shards_load, load);

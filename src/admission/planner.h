@@ -15,6 +15,7 @@ class TitleRegistry;
 struct OtherShardsState {
   Rate measured;
   Rate limit;
+  Rate limit_in_transit;          // Donated, and not yet in its receiver's notice.
   double spare_fraction = 0;      // They do not require it.
   double transient_fraction = 0;  // They require it only until their startups end.
   // The link takes no request that arrived later.

@@ -36,6 +36,20 @@ TEST(ShareRequestTest, UpgradeThatAwaitsOnlyAProofRequestsNoOrigin) {
   EXPECT_FALSE(network.planner.HasWaitingStreams({0}, network.now));
 }
 
+TEST(ShareRequestTest, PlayAwaitsAShareThatIsInTransitBetweenShards) {
+  TestNetwork network({.admission = {.max_cache_fraction = 0}, .origin_count = 1});
+  network.SetLimit({0}, 100_kbps);
+  OtherShardsState others{.measured = 800_Mbps, .limit = 800_Mbps};
+  const auto try_play = [&] {
+    network.planner.SetOtherShards({0}, others, network.now + 1s);
+    return GetRefusalReason(network.PlayTitle(0, network.MakeRequest()));
+  };
+  EXPECT_EQ(try_play(), RefusalReason::kNoCapacity);
+  others.limit_in_transit = 199_Mbps;
+  EXPECT_EQ(try_play(), RefusalReason::kUnmeasured);
+  EXPECT_TRUE(network.planner.RequestsSpare({0}, network.now));
+}
+
 TEST(ShareRequestTest, BackupThatARegionsLinkExcludesClosesNoOtherRegion) {
   TestNetwork network({.admission = {.max_cache_fraction = 0},
                        .origin_count = 2,

@@ -17,6 +17,7 @@ struct BurstBacklog {
 struct OtherShards {
   LoadUnits measured = 0;
   LoadUnits limit = 0;
+  LoadUnits limit_in_transit = 0;
   LoadUnits floor_limit = 0;
   double spare_fraction = 0;
   double transient_fraction = 0;

@@ -269,10 +269,12 @@ void ShareExchange::UpdateOtherShardsDemand(ResourceId link, const Exchange& exc
   int64_t share_ppm = 0;
   int64_t spare_ppm = 0;
   int64_t transient_ppm = 0;
+  uint32_t notice_count = 0;
   bool has_returning_viewers = false;
   for (const auto& [shard, notice] : exchange.notices) {
     const Duration age = context_.now - exchange.notice_times.at(shard);
     if (age > kMaxShareNoticeAge) continue;
+    ++notice_count;
     share_ppm += notice.share_ppm();
     if (!notice.has_waiting_streams() && notice.queue_wait_us() == 0) {
       spare_ppm += notice.share_ppm() - std::min(notice.required_ppm(), notice.share_ppm());
@@ -293,10 +295,17 @@ void ShareExchange::UpdateOtherShardsDemand(ResourceId link, const Exchange& exc
     return static_cast<double>(part_ppm) / static_cast<double>(std::max<int64_t>(share_ppm, 1));
   };
   const Rate measured(VisitRecord(link, [](auto& record) { return GetMeasuredRate(record); }));
+  const int64_t own_ppm = VisitRecord(link, [](auto& record) { return record.share_ppm(); });
+  // Without every shard's notice, the remainder can be the share of one that has no leader.
+  const int64_t in_transit_ppm = notice_count + 1 < context_.options.shard_count
+                                     ? 0
+                                     : std::max<int64_t>(kWholeSharePpm - own_ppm - share_ppm, 0);
   context_.planner.SetOtherShards(
       link,
       {.measured = compute_rate(std::min(measured, GetWholeLimit(link))),
        .limit = compute_rate(GetWholeLimit(link)),
+       .limit_in_transit =
+           Rate(MultiplyDivideFloor(GetWholeLimit(link).count(), in_transit_ppm, kWholeSharePpm)),
        .spare_fraction = compute_fraction(spare_ppm),
        .transient_fraction = compute_fraction(transient_ppm),
        .first_arrival_time = arrival_time,
