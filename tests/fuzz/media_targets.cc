@@ -106,6 +106,8 @@ class SyntheticOriginTitles final : public OriginTitles {
   std::shared_ptr<ReplicaFile> FindFile(uint64_t, std::string_view) const override {
     return nullptr;
   }
+  std::shared_ptr<ReplicaFile> DrawMediaFile() const override { return nullptr; }
+  void SetRangeLoader(BackgroundReadGate::RangeLoader) override {}
   ReplicaStatistics GetStatistics() const override { return {}; }
   void SetUnreservedEgress(Rate) override {}
   void AddRoutes(HttpRouter&, RevocationCheck) override {}

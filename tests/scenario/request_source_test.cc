@@ -46,7 +46,7 @@ TEST(RequestsFileTest, ScalesBuffersAndDropsRowsAfterTheEnd) {
       ParseRequestsText(kHeader +
                         "0.5,7,play,title-3,region-0,4194304,\n2,7,seek,,,,0.25\n61,7,stop,,,,\n")
           .value(),
-      ElementsAre(ViewerRequest{500ms, 7, kPlay, 0, 3, 0, 1_MiB},
+      ElementsAre(ViewerRequest{500ms, 7, kPlay, 0, 0s, 3, 0, 1_MiB},
                   ViewerRequest{2s, 7, kSeek, 0.25}));
 }
 
