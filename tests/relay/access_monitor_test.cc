@@ -63,6 +63,18 @@ TEST_F(AccessMonitorTest, DelaysNoWriteOfAViewerWithAShortGuardTimeOnASuspicion)
   EXPECT_EQ(monitor.GetMaxSendOffset(1s), kUnboundedOffset);
 }
 
+TEST_F(AccessMonitorTest, WithholdsTheEndOfAnObservedResponseOnlyWhileTheLinkIsSlow) {
+  for (const Rate link_rate : {50_Mbps, 3_Mbps}) {
+    const Bytes end_offset = sent_offset + 6_Mbps * 2s;
+    monitor.ObserveBefore(end_offset - 1_B, now);
+    EXPECT_EQ(monitor.GetMaxSendOffset(4s), end_offset - 1_B);
+    sent_offset = end_offset - 1_B;
+    const bool is_slow = link_rate < 6_Mbps;
+    EXPECT_EQ(RunSteps(1200ms, 6_Mbps, link_rate).size(), is_slow ? 1 : 0);
+    EXPECT_EQ(sent_offset < end_offset, is_slow);
+  }
+}
+
 TEST_F(AccessMonitorTest, IgnoresAnOutageOfAFastLink) {
   EXPECT_TRUE(RunSteps(2s, 6_Mbps, Rate()).empty());
   EXPECT_TRUE(RunSteps(10s, 6_Mbps, 50_Mbps).empty());

@@ -57,7 +57,14 @@ Duration GetMaxTransitTime(const ViewerBacklog& backlog) {
 void AccessMonitor::ResetConnection(Instant now) {
   EndBacklog(now);
   sample_time_ = now;
-  hold_end_time_ = Instant::min();
+  hold_end_time_ = observation_end_time_ = Instant::min();
+}
+
+void AccessMonitor::ObserveBefore(Bytes offset, Instant now) {
+  EndBacklog(now);
+  withheld_offset_ = offset;
+  observation_end_time_ = now + kMinInterval;
+  short_step_end_time_ = std::max(short_step_end_time_, observation_end_time_);
 }
 
 void AccessMonitor::HandlePlan(Rate limit, Instant now) {
@@ -91,6 +98,7 @@ void AccessMonitor::AddSample(Bytes sent_offset, const ViewerBacklog& backlog, R
 
 Bytes AccessMonitor::GetMaxSendOffset(Duration guard_time) const {
   if (sample_time_ < hold_end_time_) return 0_B;
+  if (sample_time_ < observation_end_time_) return withheld_offset_;
   const bool may_limit = guard_time >= kFailoverGuardTime || sample_time_ < limit_end_time_;
   return may_limit ? max_send_offset_ : kUnboundedOffset;
 }

@@ -18,6 +18,9 @@ class AccessMonitor {
   void ResetConnection(Instant now);
   // `limit` is the rate to which the leader limits the stream under a new plan, or 0.
   void HandlePlan(Rate limit, Instant now);
+  // Withholds the bytes from `offset` on until one interval has shown whether the link has a queue.
+  // For a response that would otherwise end, and so hide its socket, before that.
+  void ObserveBefore(Bytes offset, Instant now);
   // Call it at each step, before the step's write. `schedule_rate` is what the link must carry.
   void AddSample(Bytes sent_offset, const ViewerBacklog& backlog, Rate schedule_rate, Instant now);
 
@@ -50,6 +53,8 @@ class AccessMonitor {
   Bytes max_queued_size_;
   Bytes max_send_offset_ = kUnboundedOffset;
   Instant hold_end_time_ = Instant::min();
+  Bytes withheld_offset_;
+  Instant observation_end_time_ = Instant::min();
   Instant short_step_end_time_ = Instant::min();
 
   std::optional<Rate> unreported_rate_;

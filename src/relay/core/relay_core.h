@@ -85,6 +85,7 @@ class RelayCore {
                          Instant now);
 
   // Viewers, in relay_core_viewers.cc.
+  void ObserveLateSegment(RelayStream& stream, uint32_t segment_index, Instant now);
   void HoldRequest(ViewerConnectionId viewer, const MediaRequest& request);
   void HandleSegmentRequest(RelayStream* stream, ViewerConnectionId viewer, MediaRequest request,
                             Instant now);

@@ -1,6 +1,7 @@
 // The part of RelayCore that accepts, observes and closes viewers' connections.
 #include "protocol/timing.h"
 #include "relay/core/relay_core.h"
+#include "smoothing/guard_time.h"
 
 namespace wavelength {
 namespace {
@@ -83,8 +84,10 @@ void RelayCore::HandleSegmentRequest(RelayStream* stream, ViewerConnectionId vie
              : std::nullopt;
   if (offset && request.generation >= stream->plan().min_token_generation &&
       request.generation <= stream->plan().generation) {
-    if (effects_.ExtendSession(*stream, viewer, request))
+    if (effects_.ExtendSession(*stream, viewer, request)) {
+      ObserveLateSegment(*stream, *request.segment_index, now);
       return sender_.EnqueueStream(*stream, now);
+    }
     if (request.generation > stream->viewer().last_token_generation()) {
       request.offset = *offset;
       effects_.OpenSession(viewer, stream->id(), *request.segment_index);
@@ -92,6 +95,27 @@ void RelayCore::HandleSegmentRequest(RelayStream* stream, ViewerConnectionId vie
     }
   }
   effects_.RefuseViewer(viewer, {MediaRefusalReason::kUnplannedSegment});
+}
+
+// A player requests a segment late if its buffer is full, or if its link is slow. The segment can
+// then fit the socket at once, so its last byte waits until the link has been measured.
+void RelayCore::ObserveLateSegment(RelayStream& stream, uint32_t segment_index, Instant now) {
+  const RelayPlan& plan = stream.plan();
+  const Bytes start_offset = SegmentSessions::FindSegmentOffset(plan, segment_index).value();
+  const Bytes end_offset =
+      SegmentSessions::FindSegmentOffset(plan, segment_index + 1).value_or(plan.end_offset);
+  if (stream.window().sent_offset() != start_offset || stream.GetSendTarget() < end_offset ||
+      stream.send_pacer().guard_time() < kFailoverGuardTime) {
+    return;
+  }
+  // The wait is an interval and a short step. It must be shorter than the segment's part of the
+  // schedule, so that a player on a fast link still catches up.
+  constexpr Duration kMinScheduleTime = 4 * AccessMonitor::kMinInterval;
+  if (plan.send_schedule.GetTime(end_offset) - plan.send_schedule.GetTime(start_offset) <
+      kMinScheduleTime)
+    return;
+  stream.access().ObserveBefore(end_offset - 1_B, now);
+  steps_.ScheduleNextStep(stream, now);
 }
 
 void RelayCore::HoldRequest(ViewerConnectionId viewer, const MediaRequest& request) {
