@@ -28,6 +28,11 @@ Simulated: 10 origins, 50 relays, 150 plays a second for 20 s, about 400 Mb/s of
 The grace time was kept. The other two do not end the loop, and gain little beside it. It lasts for the 280 ms that a proof's lifetime leaves of P1's second, never exceeds the `limit`, and does not apply to the load that other
 shards have announced. Origins that fill within seconds used to queue a play in about half of the seeds, and now do in none of 20. Cells were not needed.
 
+## Shares in transit
+
+A later change of timing made seed 1 of those 20 queue a play. After an origin's pause of 0.11 s, the five shards donated their spare to each other at once, and kept two thirds of the link in all.
+No notice showed a spare, so a play that arrived before the credits was queued without a wait. The share that is in no notice now counts as spare for that decision. Why the notices overstated the demand is not traced.
+
 ## On 32 cores
 
 The same case ran at `ea60cf0a`, which lacks the grace time, with 7 to 9% steal. **Both** collapsed when the machine ran out of CPU time: five shards at 59 s and 19,000 viewers, and one shard at 73 s and 23,000. No limit changed.

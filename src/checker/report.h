@@ -99,6 +99,8 @@ struct HistoryReport {
   int64_t failover_stall_count = 0;
   Duration max_failover{};
   StreamId slowest_failover_stream = 0;
+  Duration max_continuous_failover{};  // The same without segment players.
+  StreamId slowest_continuous_failover_stream = 0;
   Duration max_origin_detection{};  // max_failover covers only viewers that had to reconnect.
   Duration max_origin_change{};
   Duration max_log_gap{};

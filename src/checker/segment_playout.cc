@@ -48,15 +48,16 @@ bool SegmentPlayout::Seek(Duration position, Duration now) {
   awaited_start_ = {kSeekCompleted, now};
   is_paused_ = false;
   const Duration distance = position - position_;
+  const bool is_detectable =
+      options_.player.signal != PositionSignal::kNone && played_time_ >= kSkipCalibrationTime;
   if (!is_skip) {
     const uint32_t former_index = next_segment_index_;
     MoveTo(position);
     // The relay may have sent all of the former segment, and then sees a consecutive request.
     if (next_segment_index_ == former_index + 1) excused_wait_ = distance;
+    if (is_detectable) excuse_end_time_ = kSkipDetectionTime;
     return true;
   }
-  const bool is_detectable =
-      options_.player.signal != PositionSignal::kNone && played_time_ >= kSkipCalibrationTime;
   // A skip that a relay may miss altogether does not end the excuse of an earlier one.
   const bool is_lasting = excused_wait_ > 0s && excuse_end_time_ == Duration::max() &&
                           distance < kPositionSegmentDuration;

@@ -295,6 +295,11 @@ class PlayChecker {
       report_.max_failover = delay;
       report_.slowest_failover_stream = stream_id_;
     }
+    if (delay > report_.max_continuous_failover &&
+        (states_.empty() || !states_.front().is_segmented)) {
+      report_.max_continuous_failover = delay;
+      report_.slowest_continuous_failover_stream = stream_id_;
+    }
     if (delay <= kFailoverBound) return;
     AddViolation(
         ViolationKind::kLateFailover, time,

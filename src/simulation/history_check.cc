@@ -126,7 +126,7 @@ void ExcuseBlockedSegmentPlayers(const Scenario& scenario, History& history) {
   events = std::move(checked_events);
 }
 
-Duration GetFailoverTarget(const Scenario& scenario) {
+Duration GetFailoverTarget(const Scenario& scenario, bool is_segmented) {
   using enum FaultAction;
   const bool has_silent_fault = std::ranges::any_of(scenario.faults, [](const Fault& fault) {
     return fault.action == kPause || fault.action == kIsolate || fault.action == kPowerLoss;
@@ -135,9 +135,8 @@ Duration GetFailoverTarget(const Scenario& scenario) {
   const NetworkProfile& network = scenario.network;
   const Duration path_delay = 6 * network.access_round_trip + 6 * network.backbone_round_trip;
   // An HLS player waits before it repeats a request, and connects to a redirecting relay first.
-  const bool has_hls = scenario.load && scenario.load->hls_fraction > 0;
   return (has_silent_fault ? 2000ms : 500ms) + path_delay +
-         (has_hls ? kSegmentRetryDelay + 3 * network.access_round_trip : 0s);
+         (is_segmented ? kSegmentRetryDelay + 3 * network.access_round_trip : 0s);
 }
 
 // Whether a relay stops answering a controller although its origins still hear it. It may then be
@@ -176,8 +175,14 @@ void CheckTargets(const Scenario& scenario, const HistoryReport& report, Simulat
       world.ReportViolation(fmt::format("{} is {:.3f}", name, ToSeconds(duration)));
   };
   if (SupportsTimeBounds(scenario.network)) {
-    check_duration(fmt::format("max_failover_s (stream {:016x})", report.slowest_failover_stream),
-                   report.max_failover, GetFailoverTarget(scenario));
+    const auto check_failover = [&](StreamId id, Duration duration, bool is_segmented) {
+      check_duration(fmt::format("max_failover_s (stream {:016x})", id), duration,
+                     GetFailoverTarget(scenario, is_segmented));
+    };
+    check_failover(report.slowest_continuous_failover_stream, report.max_continuous_failover,
+                   /*is_segmented=*/false);
+    if (report.max_failover > report.max_continuous_failover)
+      check_failover(report.slowest_failover_stream, report.max_failover, /*is_segmented=*/true);
     check_duration("max_measured_overcommit_s", report.max_measured_overcommit, 2s);
   }
   // A viewer also waits for its handshakes, its call and the controller's prepare.

@@ -55,6 +55,28 @@ TEST_F(SegmentPlayoutTest, ASkipExcusesOnlyWaitsOfItsOwnDistance) {
                                               Pair(kStallEnded, 7000ms)}));
 }
 
+TEST(SegmentSeekTest, ADetectableSeekToTheSegmentAfterTheNextExcusesNoLaterStall) {
+  std::vector<ViewerEventKind> kinds;
+  SegmentPlayout::Options options{
+      .player = {30s, PositionSignal::kPositionTrack},
+      .record_event = [&](const ViewerEvent& event) { kinds.push_back(event.kind); }};
+  for (int index = 0; index <= 30; ++index) options.segment_times.push_back(2s * index);
+  SegmentPlayout playout(options, 0s, 0s);
+  const auto deliver = [&](uint32_t count, Duration now) {
+    for (; count > 0; --count) {
+      const uint32_t index = playout.next_segment_index();
+      const ParsedFrame frame{index, 0, 1_B, 2s * index, /*is_keyframe=*/true};
+      playout.BeginSegment("relay-0", now);
+      playout.CompleteSegment({&frame, 1}, now);
+    }
+  };
+  deliver(10, 0s);
+  ASSERT_TRUE(playout.Seek(22s, 7s));
+  deliver(5, 7s);
+  deliver(1, 18s);
+  EXPECT_THAT(kinds, testing::Contains(kStalled));
+}
+
 TEST_F(SegmentPlayoutTest, AWrongSegmentIsAViolation) {
   Deliver(0, 1s);
   Deliver(2, 2s);

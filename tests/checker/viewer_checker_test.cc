@@ -35,6 +35,7 @@ TEST_F(ViewerCheckerTest, AcceptsACorrectFailover) {
   EXPECT_THAT(CountViolations(), IsEmpty());
   EXPECT_EQ(report.failover_count, 1);
   EXPECT_EQ(report.max_failover, 300ms);
+  EXPECT_EQ(report.max_continuous_failover, 300ms);
   EXPECT_EQ(report.min_top_rendition_count, 1);
 }
 
