@@ -116,10 +116,11 @@ class FullSizeRun {
                           .region = fmt::format("region-{}", region),
                           .buffer_size = 4_MiB * (1 << random_.DrawIndex(3)),
                           .awaits_burst = true};
-    shard.SendCall(play, region, [this, start_time = shard.now](const StreamReply& reply) {
+    shard.SendCall(play, region, [this, region, start_time = shard.now](const StreamReply& reply) {
       if (reply.problem) return CountProblem("play", *reply.problem);
-      play_latencies_.push_back(shard.now - start_time);
       ids_.push_back(reply.stream_id);
+      if (reply.is_located) return play_latencies_.push_back(shard.now - start_time);
+      SendFirstLocate(reply.stream_id, region, start_time);
     });
     if (play_interval_ != kPlayInterval) return;
     std::swap(ids_[random_.DrawIndex(ids_.size())], ids_.back());
@@ -127,6 +128,19 @@ class FullSizeRun {
                    [](const StreamReply&) {});
     failover_ids_.erase(ids_.back());
     ids_.pop_back();
+  }
+
+  // A client locates if the plan in the reply to its play is too old to use.
+  void SendFirstLocate(StreamId id, size_t region, Instant play_time) {
+    const StreamCall locate{.kind = StreamCallKind::kLocate,
+                            .stream_id = id,
+                            .sequence = 2,
+                            .round_trip = 20ms,
+                            .client_position = ClientPosition{.is_playing = false}};
+    shard.SendCall(locate, region, [this, play_time](const StreamReply& reply) {
+      if (reply.problem) return CountProblem("locate", *reply.problem);
+      play_latencies_.push_back(shard.now - play_time);
+    });
   }
 
   void SendFailover(StreamId id, size_t relay) {
@@ -186,6 +200,12 @@ class FullSizeRun {
 
 void RunWithoutEvent(benchmark::State& state) { FullSizeRun(state).MeasureEvent(); }
 
+void DelayAppends(benchmark::State& state, Duration store_time) {
+  FullSizeRun run(state);
+  run.shard.store_time = store_time;
+  run.MeasureEvent();
+}
+
 // Of a region's 30 relays, the last 12 cannot carry its streams at their renditions.
 void LoseRelays(benchmark::State& state, size_t relay_count) {
   FullSizeRun run(state);
@@ -224,12 +244,14 @@ void DropSiteUplink(benchmark::State& state, double fraction, bool has_full_orig
 }
 
 void ConfigureCase(benchmark::internal::Benchmark* benchmark) {
-  benchmark->Arg(100)->Arg(60)->Iterations(1)->Unit(benchmark::kSecond);
+  benchmark->Arg(100)->Arg(60)->Arg(35)->Iterations(1)->Unit(benchmark::kSecond);
 }
 
 BENCHMARK(RunWithoutEvent)->Apply(ConfigureCase);
 BENCHMARK_CAPTURE(LoseRelays, ten, 10)->Apply(ConfigureCase);
 BENCHMARK_CAPTURE(LoseRelays, eighteen, 18)->Apply(ConfigureCase);
+BENCHMARK_CAPTURE(DelayAppends, by_150_ms, 150ms)->Apply(ConfigureCase);
+BENCHMARK_CAPTURE(DelayAppends, by_350_ms, 350ms)->Apply(ConfigureCase);
 BENCHMARK(LoseSite)->Apply(ConfigureCase);
 BENCHMARK(LoseLeaderAndTwoRelays)->Apply(ConfigureCase);
 BENCHMARK_CAPTURE(DropSiteUplink, by_40_percent, 0.6, false)->Apply(ConfigureCase);

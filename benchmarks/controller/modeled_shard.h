@@ -100,14 +100,13 @@ class ModeledShard final : public ControllerEffects {
   void SendCall(StreamCall call, size_t region, ReplyHandler handler) {
     const CallId id = ++last_call_id_;
     reply_handlers_.emplace(id, std::move(handler));
-    const bool is_play = call.kind == StreamCallKind::kPlay;
+    const CorePriority priority = GetCallPriority(call);
     CoreQueue::Job job{.stream_id = call.stream_id, .flow_index = region};
     job.run = [this, id, call = std::move(call), deadline = now + kMaxCallQueueTime]() mutable {
       const Instant time = ReadTurnTime();
       time > deadline ? ShedCall(id) : core_->HandleCall(id, std::move(call), time);
     };
-    if (!queue_->TryPush(is_play ? CorePriority::kPlay : CorePriority::kCall, std::move(job),
-                         now)) {
+    if (!queue_->TryPush(priority, std::move(job), now)) {
       ShedCall(id);
     }
   }
@@ -138,6 +137,7 @@ class ModeledShard final : public ControllerEffects {
 
   Instant now{1000s};
   double cpu_fraction = 1;
+  Duration store_time = 4ms;
   std::deque<ModeledNode> nodes;  // The origins, and then the relays.
   Duration busy_time{};
   Duration max_append_interval{};                // A standby takes over after 600 ms.
@@ -150,7 +150,6 @@ class ModeledShard final : public ControllerEffects {
   static constexpr Duration kMaxCallQueueTime = 1500ms;
 
   static constexpr Duration kBackboneDelay = 5ms;
-  static constexpr Duration kStoreTime = 4ms;
 
   static Duration ReadCpuTime() {
     timespec time{};
@@ -211,7 +210,8 @@ class ModeledShard final : public ControllerEffects {
     const auto run_jobs = [](std::span<const CoreQueue::Job> group) {
       for (const CoreQueue::Job& job : group) job.run();
     };
-    queue_->RunTurn(jobs, flush_duration_, run_jobs, [this] { return ReadTurnTime(); });
+    queue_->RunTurn(jobs, flush_duration_, core_->HasLateFailovers(now), run_jobs,
+                    [this] { return ReadTurnTime(); });
     const Instant flush_time = ReadTurnTime();
     core_->Flush(flush_time, flush_time - Instant());
     flush_duration_ = ReadTurnTime() - flush_time;
@@ -254,14 +254,14 @@ class ModeledShard final : public ControllerEffects {
         const std::string& option = record.stream().plan_option();
         ++change_counts[option.empty() ? pb::ChangeCause_Name(record.stream().cause()) : option];
       }
-      PushJob(CorePriority::kStoreResult, kStoreTime,
+      PushJob(CorePriority::kStoreResult, store_time,
               [this] { core_->HandleAppendResult({}, ReadTurnTime()); });
     });
   }
 
   // RestartController has delivered all batches.
   void ReadBatches(uint64_t /*sequence*/) override {
-    PushJob(CorePriority::kStoreResult, kStoreTime,
+    PushJob(CorePriority::kStoreResult, store_time,
             [this] { core_->HandleReadResult(LogPage(), ReadTurnTime()); });
   }
 

@@ -145,5 +145,20 @@ TEST_F(CallForwarderTest, SendsFewerPlaysWhileTheLeaderShedsThemAndMoreAfterward
   EXPECT_GT(controllers_by_call_.size(), 20);
 }
 
+TEST_F(CallForwarderTest, ShortensThePlayQueueTimeoutOnlyDuringALastingOverload) {
+  AddCalls(CallClass::kPlay, 300);
+  AdvanceTime(CallForwarder::kMaxQueueTime);
+  for (int index = 0; index < 20; ++index) {
+    const ForwardedCallId id = AddCalls(CallClass::kPlay);
+    AdvanceTime(CallForwarder::kMaxOverloadedPlayQueueTime);
+    ASSERT_EQ(refusals_.at(id), ProblemReason::kOverloaded);
+  }
+
+  AdvanceTime(CallForwarder::kMaxQueueTime);
+  const ForwardedCallId id = AddCalls(CallClass::kPlay);
+  AdvanceTime(CallForwarder::kMaxQueueTime - 1ms);
+  EXPECT_FALSE(refusals_.contains(id));
+}
+
 }  // namespace
 }  // namespace wavelength

@@ -292,6 +292,9 @@ void ChangePipeline::CommitChange(StreamId id) {
     return RollBackAdmission(id);
   }
   const std::unique_ptr<PendingChange> pending = ExtractChange(id);
+  if (pending->is_admission) {
+    context_.commit_delay.AddSample(context_.now - pending->submit_time, context_.now);
+  }
   StreamEntry& entry = *context_.state.FindStream(id);
   const uint64_t generation = pending->revision.generation;
   const bool needs_new_connection = pending->revision.min_token_generation == generation;

@@ -39,6 +39,10 @@ void ControllerCore::HandleDroppedCalls() {
   if (leader_) leader_->HandleDroppedCalls();
 }
 
+bool ControllerCore::HasLateFailovers(Instant now) const {
+  return leader_ && leader_->context().failover_delay.GetDelay(now) > 0s;
+}
+
 void ControllerCore::HandleOperatorCommand(CallId id, const pb::OperatorRecord& command,
                                            Instant now) {
   if (auto problem = CheckTarget(command)) return effects_.SendReply(id, {.problem = problem});

@@ -31,6 +31,8 @@ class ControllerCore {
   void HandleCall(CallId id, StreamCall call, Instant now);
   // Overload has kept calls from the core, so a viewer's silence does not mean that it has left.
   void HandleDroppedCalls();
+  // Whether failovers have been answered late for a while, so that plays should wait for them.
+  bool HasLateFailovers(Instant now) const;
   // Only `problem` matters in the replies of the next three. The first is CheckTarget, and then the
   // second.
   void HandleOperatorCommand(CallId id, const pb::OperatorRecord& command, Instant now);

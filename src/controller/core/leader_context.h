@@ -2,6 +2,7 @@
 
 #include "controller/core/batch_sizer.h"
 #include "controller/core/controller_effects.h"
+#include "controller/core/lasting_delay_detector.h"
 #include "controller/core/shard_state.h"
 
 namespace wavelength {
@@ -24,6 +25,8 @@ struct LeaderContext {
   Instant unix_origin;
   BatchSizer batch_sizer;
   Instant resume_time = Instant::min();  // When the last pause of this process ended.
+  LastingDelayDetector commit_delay;     // From the plan of an admission until its commit.
+  LastingDelayDetector failover_delay;   // From the arrival of a failover until its reply.
 
   LedgerTime ledger_time() const { return now - ledger_origin; }
   Duration unix_time() const { return now - unix_origin; }

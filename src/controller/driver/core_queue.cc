@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <utility>
 
+#include "controller/core/calls/locate_policy.h"
+
 namespace wavelength {
 namespace {
 
@@ -15,9 +17,10 @@ struct QueueLimits {
 // By CorePriority. Under overload the queue of plays is served least, and so fills first. A turn
 // takes all node messages, which are cheap: acknowledgements behind a backlog would make healthy
 // nodes unreachable.
-constexpr std::array<QueueLimits, 4> kLimits{{
+constexpr std::array<QueueLimits, 5> kLimits{{
     {16, Duration::max(), 16},
     {100'000, Duration::max(), 100'000},
+    {100'000, 2s, 64},
     {100'000, 2s, 64},
     {4096, 100ms, 16},
 }};
@@ -27,6 +30,11 @@ constexpr Duration kMaxInputDelay = 1s;
 constexpr Duration kMaxCallTimePerTurn = 25ms;
 
 }  // namespace
+
+CorePriority GetCallPriority(const StreamCall& call) {
+  if (call.kind == StreamCallKind::kPlay) return CorePriority::kPlay;
+  return IsFailover(call) ? CorePriority::kFailover : CorePriority::kCall;
+}
 
 CoreQueue::Job CoreQueue::FairQueue::PopJob() {
   const size_t index = active_indexes.front();
@@ -58,13 +66,15 @@ bool CoreQueue::TryPush(CorePriority priority, Job job, Instant now) {
   return true;
 }
 
-std::vector<CoreQueue::Job> CoreQueue::TakeJobs(Duration timeout, CorePriority first_priority) {
+std::vector<CoreQueue::Job> CoreQueue::TakeJobs(Duration timeout, CorePriority first_priority,
+                                                CorePriority last_priority) {
   std::unique_lock lock(mutex_);
   job_added_.wait_for(lock, timeout, [&] {
     return timeout == 0s || !std::ranges::all_of(queues_, &FairQueue::IsEmpty);
   });
   std::vector<Job> jobs;
-  for (auto index = static_cast<size_t>(first_priority); index < queues_.size(); ++index) {
+  for (auto index = static_cast<size_t>(first_priority);
+       index <= static_cast<size_t>(last_priority); ++index) {
     const size_t max_job_count = jobs.size() + kLimits[index].max_taken_count;
     while (jobs.size() < max_job_count && !queues_[index].IsEmpty()) {
       Job job = queues_[index].PopJob();
@@ -74,10 +84,11 @@ std::vector<CoreQueue::Job> CoreQueue::TakeJobs(Duration timeout, CorePriority f
   return jobs;
 }
 
-void CoreQueue::RunTurn(std::vector<Job>& jobs, Duration flush_duration,
+void CoreQueue::RunTurn(std::vector<Job>& jobs, Duration flush_duration, bool defers_plays,
                         const std::function<void(std::span<const Job>)>& run_jobs,
                         const std::function<Instant()>& read_clock) {
-  const auto first_call = std::ranges::lower_bound(jobs, CorePriority::kCall, {}, &Job::priority);
+  const auto first_call =
+      std::ranges::lower_bound(jobs, CorePriority::kFailover, {}, &Job::priority);
   const Instant start_time = read_clock();
   run_jobs({jobs.begin(), first_call});
   const Instant call_time = read_clock();
@@ -85,7 +96,8 @@ void CoreQueue::RunTurn(std::vector<Job>& jobs, Duration flush_duration,
       call_time + std::min(flush_duration + (call_time - start_time), kMaxCallTimePerTurn);
   run_jobs({first_call, jobs.end()});
   while (read_clock() < end_time) {
-    std::vector<Job> calls = TakeJobs(0s, CorePriority::kCall);
+    std::vector<Job> calls = TakeJobs(0s, CorePriority::kFailover,
+                                      defers_plays ? CorePriority::kCall : CorePriority::kPlay);
     if (calls.empty()) return;
     run_jobs(calls);
     std::ranges::move(calls, std::back_inserter(jobs));
@@ -106,7 +118,7 @@ bool CoreQueue::CheckForMissedInput(Instant now) {
     });
   };
   return std::exchange(has_refused_input_, false) || is_overdue(CorePriority::kNodeMessage) ||
-         is_overdue(CorePriority::kCall);
+         is_overdue(CorePriority::kFailover) || is_overdue(CorePriority::kCall);
 }
 
 }  // namespace wavelength

@@ -11,6 +11,7 @@
 #include <vector>
 
 #include "base/units.h"
+#include "protocol/stream_api.h"
 
 namespace wavelength {
 
@@ -18,9 +19,12 @@ namespace wavelength {
 enum class CorePriority {
   kStoreResult,
   kNodeMessage,
-  kCall,  // About an existing stream, or from an operator.
+  kFailover,
+  kCall,  // Any other call about an existing stream, or from an operator.
   kPlay,
 };
+
+CorePriority GetCallPriority(const StreamCall& call);
 
 // The work that other threads give the core thread: one bounded queue for each priority. The flows
 // of a queue take turns, and each is FIFO, so that no region can take another's share of the core.
@@ -45,21 +49,23 @@ class CoreQueue {
   bool TryPush(CorePriority priority, Job job, Instant now);
 
   // Waits up to `timeout` for a job, and then takes a bounded number of each priority from
-  // `first_priority` on.
+  // `first_priority` to `last_priority`.
   std::vector<Job> TakeJobs(Duration timeout,
-                            CorePriority first_priority = CorePriority::kStoreResult);
+                            CorePriority first_priority = CorePriority::kStoreResult,
+                            CorePriority last_priority = CorePriority::kPlay);
 
   // Passes `jobs`, which TakeJobs has returned, to `run_jobs`. Waiting calls and plays follow, and
   // are appended to `jobs`, until they have had as much time as the other jobs and the last flush,
-  // which took `flush_duration`. So background work cannot starve them, nor they it.
-  void RunTurn(std::vector<Job>& jobs, Duration flush_duration,
+  // which took `flush_duration`. So background work cannot starve them, nor they it. If
+  // `defers_plays` is set, no play is appended.
+  void RunTurn(std::vector<Job>& jobs, Duration flush_duration, bool defers_plays,
                const std::function<void(std::span<const Job>)>& run_jobs,
                const std::function<Instant()>& read_clock);
 
   bool IsEmpty();
 
-  // True if a node message or a kCall job is overdue, or was refused since the last call. Either
-  // may be a viewer's only sign of activity.
+  // True if a node message or a call other than a play is overdue, or was refused since the last
+  // check. Either may be a viewer's only sign of activity.
   bool CheckForMissedInput(Instant now);
 
  private:
@@ -78,7 +84,7 @@ class CoreQueue {
 
   std::mutex mutex_;
   std::condition_variable job_added_;
-  std::array<FairQueue, 4> queues_;
+  std::array<FairQueue, 5> queues_;
   bool has_refused_input_ = false;
 };
 

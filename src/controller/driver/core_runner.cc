@@ -57,8 +57,7 @@ CoreRunner::CoreRunner(ControllerOptions options, ClusterSecret secret,
 CoreRunner::~CoreRunner() = default;
 
 Task<StreamReply> CoreRunner::ExecuteCall(StreamCall call, size_t flow_index) {
-  const auto priority =
-      call.kind == StreamCallKind::kPlay ? CorePriority::kPlay : CorePriority::kCall;
+  const CorePriority priority = GetCallPriority(call);
   auto pending = std::make_shared<PendingCall>();
   pending->call = std::move(call);
   pending->flow_index = flow_index;
@@ -174,7 +173,8 @@ void CoreRunner::RunCore(const std::stop_token& stop) {
     std::vector<CoreQueue::Job> jobs = queue_.TakeJobs(kMaxFlushInterval);
     const Instant start_time = ReadClock();
     command_suffix_ = fence_.GetCommandSuffix();
-    queue_.RunTurn(jobs, flush_duration, std::bind_front(&CoreRunner::RunJobs, this), ReadClock);
+    queue_.RunTurn(jobs, flush_duration, core_.HasLateFailovers(start_time),
+                   std::bind_front(&CoreRunner::RunJobs, this), ReadClock);
     if (has_dropped_call_.exchange(false) || queue_.CheckForMissedInput(start_time)) {
       core_.HandleDroppedCalls();
     }

@@ -124,7 +124,10 @@ void CallForwarder::ServeQueue(CallClass call_class, Instant now) {
   for (; !state.queue.empty(); state.queue.pop_front()) {
     const auto call = calls_.find(state.queue.front());
     if (call == calls_.end()) continue;
-    if (now - call->second.time >= kMaxQueueTime) {
+    const bool is_overloaded =
+        call_class == CallClass::kPlay && state.timeout_time > now - kMaxQueueTime;
+    if (now - call->second.time >= (is_overloaded ? kMaxOverloadedPlayQueueTime : kMaxQueueTime)) {
+      state.timeout_time = now;
       effects_.RefuseCall(call->first, MakeOverloadProblem(state.sent_count));
       EraseCall(call);
     } else if (static_cast<double>(state.sent_count + 1) <= state.window_size) {

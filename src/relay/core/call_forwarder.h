@@ -35,6 +35,9 @@ class CallForwarder {
  public:
   // Less than a client's attempt timeout by the time that the leader may take.
   static constexpr Duration kMaxQueueTime = 1s;
+  // Replaces kMaxQueueTime for plays for that long after each play that times out in the queue. In
+  // a lasting overload the wait adds no throughput, and makes the client hedge on a new connection.
+  static constexpr Duration kMaxOverloadedPlayQueueTime = 100ms;
 
   // `effects` must outlive it.
   CallForwarder(size_t controller_count, CallForwarderEffects& effects);
@@ -52,7 +55,7 @@ class CallForwarder {
   // is the command's is_receiver_unreachable.
   void HandleLeaderCommand(size_t controller_index, Instant now, bool is_unreachable = false);
 
-  // Refuses the calls that have been queued for kMaxQueueTime. AddCall and HandleReply do that too.
+  // Refuses the calls that have timed out in their queue. AddCall and HandleReply do that too.
   // Also sends the calls at a silent leader to another controller.
   void ExpireCalls(Instant now);
 
@@ -65,6 +68,7 @@ class CallForwarder {
   struct ClassState {
     double window_size = 0;
     Instant decrease_time = Instant::min();  // Of window_size.
+    Instant timeout_time = Instant::min();   // When a call last timed out in `queue`.
     size_t sent_count = 0;                   // In flight.
     std::deque<ForwardedCallId> queue;       // Includes the IDs of removed calls.
   };

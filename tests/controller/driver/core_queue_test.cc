@@ -24,7 +24,8 @@ TEST(CoreQueueTest, ShedsPlaysAndStillServesOtherCallsFirst) {
 }
 
 // Each play takes 100 us. Returns the number that one turn runs, of 1,000 that wait.
-size_t CountPlaysOfTurn(Duration message_duration, Duration flush_duration) {
+size_t CountPlaysOfTurn(Duration message_duration, Duration flush_duration,
+                        bool defers_plays = false) {
   CoreQueue queue;
   Instant now;
   for (int i = 0; i < 1000; ++i) queue.TryPush(CorePriority::kPlay, {[&] { now += 100us; }}, now);
@@ -33,7 +34,7 @@ size_t CountPlaysOfTurn(Duration message_duration, Duration flush_duration) {
   const auto run_jobs = [](std::span<const CoreQueue::Job> group) {
     for (const CoreQueue::Job& job : group) job.run();
   };
-  queue.RunTurn(jobs, flush_duration, run_jobs, [&] { return now; });
+  queue.RunTurn(jobs, flush_duration, defers_plays, run_jobs, [&] { return now; });
   return jobs.size() - 1;
 }
 
@@ -101,6 +102,27 @@ TEST(CoreQueueTest, DiscardsWithdrawnJobsAndClaimsTheOthers) {
   ASSERT_TRUE(queue.TryPush(CorePriority::kPlay, {.is_claimed = &is_claimed}, Instant()));
   EXPECT_EQ(queue.TakeJobs(0s).size(), 1);
   EXPECT_TRUE(is_claimed);
+}
+
+TEST(CoreQueueTest, RunsOnlyTheMinimumNumberOfDeferredPlays) {
+  EXPECT_EQ(CountPlaysOfTurn(16ms, 0s, /*defers_plays=*/true), 16);
+}
+
+TEST(CoreQueueTest, FailoversPrecedeABacklogOfOtherCallsWithoutStarvingIt) {
+  CoreQueue queue;
+  const auto push_calls = [&](const StreamCall& call, size_t flow_index) {
+    for (int i = 0; i < 1000; ++i) {
+      ASSERT_TRUE(queue.TryPush(GetCallPriority(call), {.flow_index = flow_index}, Instant()));
+    }
+  };
+  for (size_t index = 0; index < 10; ++index) push_calls({.kind = StreamCallKind::kLocate}, index);
+  push_calls({.kind = StreamCallKind::kLocate, .failed_relay = "relay-0"}, 0);
+
+  const std::vector<CoreQueue::Job> jobs = queue.TakeJobs(0s);
+  EXPECT_EQ(jobs.front().priority, CorePriority::kFailover);
+  for (const CorePriority priority : {CorePriority::kFailover, CorePriority::kCall}) {
+    EXPECT_EQ(std::ranges::count(jobs, priority, &CoreQueue::Job::priority), 64);
+  }
 }
 
 }  // namespace

@@ -68,6 +68,9 @@ void CallTable::ReplyWithStream(CallId id) {
   StreamReply reply = DescribeStream(context_, open->call.stream_id);
   reply.is_located =
       CanOmitLocate(context_, *context_.state.FindStream(reply.stream_id), open->call);
+  if (IsFailover(open->call)) {
+    context_.failover_delay.AddSample(context_.now - open->arrival_time, context_.now);
+  }
   const std::string& title_id =
       context_.planner.SummarizeStream(reply.stream_id).title->title->id();
   if (const auto rights = context_.state.titles().FindRights(title_id)) {

@@ -12,6 +12,8 @@ namespace {
 constexpr int kConnectRoundTripCount = kHandshakeRoundTripCount + 1;
 // Of kStartTolerance, at least this much is left for those round trips and the relay.
 constexpr Duration kMinConnectTime = kStartTolerance / 2;
+// The same for a viewer that waits on a connection to the stream's relay, and needs no handshake.
+constexpr Duration kMinAttachTime = kStartTolerance / 5;
 // A relay must catch up on the time for which a running plan had no viewer.
 constexpr Duration kMaxRunningPlanAge = kStartTolerance;
 // How long a viewer may wait for a running plan to reach its offset.
@@ -115,11 +117,14 @@ bool CanUseCurrentPlan(const LeaderContext& context, const StreamEntry& entry,
   }
   // A client that stalls during a failover's call can call again. A second plan would be that of a
   // start, whose delay has no bound.
-  const Duration connect_time =
-      entry.revision.cause == pb::CAUSE_RELAY_FAILOVER
-          ? 0us
-          : std::max(kMinConnectTime, kConnectRoundTripCount * call.round_trip);
-  return position.offset == summary.start_offset && age + connect_time <= kStartTolerance;
+  const Duration min_time = call.asked_relay == relay.name() ? kMinAttachTime : kMinConnectTime;
+  const Duration connect_time = entry.revision.cause == pb::CAUSE_RELAY_FAILOVER
+                                    ? 0us
+                                    : std::max(min_time, kConnectRoundTripCount * call.round_trip);
+  // During a lasting delay of commits, a second plan would be just as old at its reply. The relay
+  // reports a start later than kStartTolerance as off plan.
+  return position.offset == summary.start_offset &&
+         age + connect_time <= kStartTolerance + context.commit_delay.GetDelay(context.now);
 }
 
 bool CanOmitLocate(const LeaderContext& context, const StreamEntry& entry, const StreamCall& call) {
@@ -129,6 +134,7 @@ bool CanOmitLocate(const LeaderContext& context, const StreamEntry& entry, const
                            {.kind = kLocate,
                             .stream_id = entry.id,
                             .round_trip = call.round_trip,
+                            .asked_relay = call.asked_relay,
                             .client_position = ClientPosition{.is_playing = false}});
 }
 

@@ -6,6 +6,10 @@
 // StreamEntry requires a stream without a pending change.
 namespace wavelength {
 
+inline bool IsFailover(const StreamCall& call) {
+  return call.kind == StreamCallKind::kLocate && !call.failed_relay.empty();
+}
+
 // The sequence number of the stream's latest call that has been answered.
 uint32_t GetAnsweredSequence(const StreamEntry& entry);
 
