@@ -807,7 +807,7 @@ components:
         nodes:
           type: array
           items:
-            patternProperties: {"^(stream|cache_fill|unprotected)_count$": {type: integer}}
+            patternProperties: {"^(stream|cache_fill|unprotected|redirected_player)_count$": {type: integer}}
             properties:
               name: {type: string}
               role: {enum: [relay, origin]}

@@ -51,6 +51,6 @@ def test_a_run_fails_if_reservations_exceed_a_measured_rate_for_over_two_seconds
     executable = tmp_path / "print_report"
     executable.write_text(f"#!/bin/sh\necho '{json.dumps(report)}'\n")
     executable.chmod(0o755)
-    options = argparse.Namespace(executable=executable, network=None)
+    options = argparse.Namespace(executable=executable, network=None, hls_fraction=None)
     result = run_scenario(options, "", tmp_path)
     assert result["exit_status"] == len(result["first_violations"]) == expected_status

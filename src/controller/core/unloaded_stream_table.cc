@@ -23,7 +23,8 @@ pb::StreamRecord* UnloadedStreamTable::FindRecord(StreamId id) {
 
 void UnloadedStreamTable::CountRecord(const pb::StreamRecord& record, int sign) {
   const uint64_t version = record.reservation().request().title_version();
-  if ((counts_by_version_[version] += sign) == 0) counts_by_version_.erase(version);
+  counts_by_version_[version] += sign;
+  if (counts_by_version_[version] == 0) counts_by_version_.erase(version);
 }
 
 }  // namespace wavelength

@@ -87,12 +87,9 @@ void LeaderDirectory::AddRoutes(HttpRouter& router) const {
                     fence_.HandleUnsolicitedNotice(request.headers.Get(kNoticeHeader));
                     const std::lock_guard lock(mutex_);
                     const Report& report = reports_[self_index_];
-                    // While this controller replays old batches, its peers know a later leader.
-                    const uint32_t shard = config_.controllers[self_index_].shard;
-                    const ControllerConfig* leader = FindLeader(shard);
                     HttpResponse response =
-                        MakeJsonResponse({{"shard", shard},
-                                          {"leader", leader ? leader->name : report.leader},
+                        MakeJsonResponse({{"shard", config_.controllers[self_index_].shard},
+                                          {"leader", report.leader},
                                           {"sequence", report.sequence}});
                     AddNotice(fence_, response);
                     return response;
