@@ -70,4 +70,5 @@ since it hands out frames at their decode times. It cannot tell this case from a
 | The socket was limited for every viewer, from a backlog's first interval on | TCP's slow start on `rural` looks like one, and an HLS player stalled for 57 ms in its startup (seed 385). Until a report, the limit now needs 2.5 s of guard time |
 | Only a running clock was planned | A stock player whose link was slow from its start had an empty buffer, for which no such schedule exists. It was downgraded after 16.5 s, and is now after 1.3 s |
 | A late HLS request got its whole segment in one write | The response ended before any sample, so a slow link stayed unnoticed, and its lease expired as if it had paused. Withholding the last byte for one interval cut the stalls of ten players in six seeds from 29 to 18 |
+| The leader took every expired lease for a full buffer | A player that its link had delayed got its next segment up to 6.4 s late. Under a limit, the plan is now for an empty buffer. In 40 seeds of `SlowAccessTest`'s HLS scenario, that cut 93 stalls of 150 s in all to 68 of 93 s, and raised the stream changes from 2,004 to 2,138 |
 | A backlog of 0.6 s instead of 0.8 s | 1 of 80 viewers of the steady title stalled, as with 0.8 s, and 5 of 500 seeds downgraded a healthy viewer |

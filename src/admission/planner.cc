@@ -392,6 +392,10 @@ void Planner::SetGuardMargin(StreamId id, Duration margin) {
   components_->streams.GetEntry(id).stream->guard_margin = margin;
 }
 
+bool Planner::HasAccessLimit(StreamId id) const {
+  return components_->replanner.GetAccessLimit(id) > Rate();
+}
+
 Duration Planner::LimitSegmentWindow(StreamId id, Duration max_window) {
   PlannedStream& stream = *components_->streams.GetEntry(id).stream;
   stream.segment_window = std::min(stream.segment_window, max_window);

@@ -76,6 +76,8 @@ class Planner {
                              LedgerTime now);
   // Applies to the stream's later plans, and enters the log with the next one.
   void SetGuardMargin(StreamId id, Duration margin);
+  // Whether a relay's report of a slow access link limits the stream's renditions.
+  bool HasAccessLimit(StreamId id) const;
   // Lowers the window of a segment player for its later plans. Returns ComputeFullBufferTime.
   Duration LimitSegmentWindow(StreamId id, Duration max_window);
   // The video that the client holds at `progress`.

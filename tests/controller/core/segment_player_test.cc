@@ -111,6 +111,17 @@ TEST_F(SegmentPlayerTest, APlayerThatIsBehindItsScheduleContinuesWithoutAStartup
   EXPECT_EQ(GetLastRecord().cause(), pb::CAUSE_RECONNECT);
 }
 
+TEST_F(SegmentPlayerTest, APlayerThatASlowLinkHasDelayedGetsAPlanForAnEmptyBuffer) {
+  pb::StreamReport report;
+  report.set_kind(pb::REPORT_SLOW_ACCESS);
+  report.set_is_connected(true);
+  report.set_access_rate_bps((100_Mbps).count());  // It excludes no rendition.
+  SendReport(report);
+  EndSession(/*has_lease_expired=*/true);
+  EXPECT_GT(RequestSegment(3).startup_delay, 0s);
+  EXPECT_EQ(GetLastRecord().cause(), pb::CAUSE_RECONNECT);
+}
+
 TEST_F(SegmentPlayerTest, ASkipGetsAPlanForAnEmptyBuffer) {
   EndSession(/*has_lease_expired=*/true);
   RequestSegment(3, /*has_skipped=*/true);

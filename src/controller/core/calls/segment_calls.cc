@@ -96,7 +96,11 @@ void CallHandler::ExecuteSegmentLocate(CallId id, const StreamCall& call, Stream
   const std::optional<NodeIndex> failed_relay = FindUnusableRelay(context_, entry, call, offset);
   const bool is_interrupted = failed_relay || entry.unused_plan == pb::CLOCK_RUNNING;
   const bool keeps_buffer = offset && !call.has_skipped;
-  if (keeps_buffer && entry.state == pb::STREAM_ADMITTED && offset == entry.expired_lease_offset) {
+  const bool is_behind_schedule =
+      keeps_buffer && entry.state == pb::STREAM_ADMITTED && offset == entry.expired_lease_offset;
+  // A player that a slow access link has delayed can have an empty buffer.
+  const bool is_delayed_by_link = is_behind_schedule && planner.HasAccessLimit(entry.id);
+  if (is_behind_schedule && !is_delayed_by_link) {
     // The player is behind the schedule because its buffer is full.
     SetOffsets(progress, *offset);
     progress.clock = time - planner.LimitSegmentWindow(entry.id, kShortSegmentWindow);
@@ -107,7 +111,7 @@ void CallHandler::ExecuteSegmentLocate(CallId id, const StreamCall& call, Stream
     const Duration clock =
         *planner.EstimateProgress(entry.id, summary.planned_at + summary.startup_delay).clock;
     progress = MakeStartProgress(entry.id, summary, index, clock);
-  } else if (failed_relay) {
+  } else if (failed_relay || is_delayed_by_link) {
     progress =
         MakeStartProgress(entry.id, summary, index,
                           ComputeSegmentStartClock(ladder, ComputeSegmentLead(ladder), time));
