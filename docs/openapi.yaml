@@ -269,7 +269,7 @@ paths:
         default: {$ref: "#/components/responses/Problem"}
   /v1/leader:
     get:
-      summary: The author of the newest log batch that this controller or a reachable one of its shard knows
+      summary: The author of the newest log batch that this controller knows
       responses:
         "200":
           description: An empty leader means that it knows no batch

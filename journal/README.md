@@ -14,6 +14,8 @@ so [the manual](../README.md#documentation) holds where they differ. [`bugs/`](b
 | [Synthetic titles: random access without an index](synthetic-titles.md) | In use |
 | [The least client buffer](least-client-buffer.md) | In use |
 | [Segments on the same schedule](segments.md) | In use |
+| [What a segment player does not say](segment-skips-and-pauses.md) | In use |
+| [CMAF from the paced stream](cmaf.md) | In use |
 
 ## Admission
 
@@ -39,6 +41,8 @@ so [the manual](../README.md#documentation) holds where they differ. [`bugs/`](b
 | [Admission by CPU load](cpu-admission.md) | In use |
 | [Moving fractions of an origin link between shards](link-shares.md) | In use |
 | [A fairer baseline than `peak`](baseline-policies.md) | In use |
+| [Window memory](window-memory.md) | In use |
+| [Why five shards were worse than one](five-shards.md) | In use |
 
 ## Starts and seeks
 
@@ -49,11 +53,14 @@ so [the manual](../README.md#documentation) holds where they differ. [`bugs/`](b
 | [The round trips before a media request](start-round-trips.md) | Partly replaced by [relay-calls](relay-calls.md) |
 | [Stalls in a stream's first seconds](startup-stalls.md) | In use |
 | [Stalls after a mass seek](mass-seek.md) | In use |
+| [Filler against slow start](slow-start-filler.md) | In use |
 
 ## Capacity measurement
 
 | Decision | Status |
 |---|---|
+| [Capacity on hosts that lose CPU time](starved-hosts.md) | In use |
+| [Origins' disks as a resource](disks.md) | In use |
 | [Measuring capacity with the media itself](measuring-with-media.md) | In use |
 | [Shared links, shards and late paths, measured with the media](shared-links-with-media.md) | In use |
 | [Measuring links](capacity-probes.md) | Replaced by [measuring-with-media](measuring-with-media.md) |
@@ -97,6 +104,7 @@ so [the manual](../README.md#documentation) holds where they differ. [`bugs/`](b
 | [Viewers released while the controller was the slow party](slow-controller-and-vanishing.md) | In use |
 | [The controller's timeouts on a slow path](round-trip-timeouts.md) | In use |
 | [Decision pauses, and other control-plane seeds](decision-pauses.md) | In use |
+| [Stalls under overlapping faults](surviving-capacity.md) | In use |
 
 ## Control plane
 
@@ -114,6 +122,8 @@ so [the manual](../README.md#documentation) holds where they differ. [`bugs/`](b
 | [One protocol version instead of mixed releases](protocol-version.md) | In use |
 | [Upgrading from 0.1.1 under load](rolling-upgrade.md) | Replaced by [protocol-version](protocol-version.md) |
 | [One definition of a problem, on the controller](operator-view.md) | In use |
+| [The leader during large events](leader-under-large-events.md) | In use |
+| [A late decision that causes more decisions](overload-amplification.md) | In use |
 
 ## Data path and clients
 
@@ -142,6 +152,7 @@ so [the manual](../README.md#documentation) holds where they differ. [`bugs/`](b
 | [Indexing the audit archive](audit-archive.md) | In use |
 | [Audit records on two disks](audit-durability.md) | In use |
 | [Credentials of each role](role-credentials.md) | In use |
+| [A report of a night](play-report.md) | In use |
 
 ## Titles
 
@@ -193,4 +204,5 @@ These record measurements of one commit, and decide nothing by themselves.
 - [Review of external interfaces and of the structure](interface-review.md)
 - [Review of relaxed tests](relaxed-tests.md)
 - [Tests that became looser between 0.1.1 and 0.2.0](relaxed-tests-0.2.0.md)
+- [Relaxed tests and checks of 0.4.0](relaxed-tests-0.4.0.md)
 - [Do the regression tests fail on 0.1.1?](regression-tests-0.1.1.md)
