@@ -73,6 +73,20 @@ Slots of 60 ms on quiet nodes would cut the rest by up to two thirds, but would 
 One measurement of 200 ms errs by up to 3.6%. Lowering every estimate would waste that much on all dropped links. In three recorded drops, the slots between two timestamps of 8 ms or more added up to -2.0, -0.1 and 0.0% of the true rate, and those of 3 ms to -5.6, -1.7 and -5.3%.
 So slots count from 10 ms, and replace the limit once 600 ms of them are 2.5% below it. The first version also fired in the first slots of a second drop, and so now needs the last three slots to agree. Afterwards the black-box test of a drop on a full link passed 15 of 15 runs, one of them with a correction. That is too few to show the end of a failure in 40.
 
+## A late path's limit that was too high
+
+`unmatched_bottleneck.toml` on `regional` was overcommitted for 15.2 s. We suspected the rules above, but the path got its limit on time, after 3.2 s. That limit was 7.32 Mb/s, and the path carried 7.17.
+A read counts when it completes, and this path completes about 20 of up to 80 kB in the meter's 800 ms, so two windows in a row were 5% too high. The full limit then explained the path's lateness, and nothing lowered it.
+
+The reported rate is now also at most the backlog's mean over up to 2.5 s. Seeds 1 to 30 on three networks:
+
+| | Limits above 7.173 Mb/s | Highest | Lowest | Overcommitted for over 5 s |
+|---|---|---|---|---|
+| Before | 5 of 90 | 7.349 | 5.801 | 15.2, 5.7 and 5.3 s |
+| After | 0 of 90 | 7.173 | 5.801 | 5.7 and 5.3 s |
+
+The other two, `rural` seed 2 and `ideal` seed 8, are late detections on paths that lost less than the 40% of the manual's bound. A late-delivery limit that is slightly too high is still not corrected.
+
 ## The drop matrix on real processes
 
 `profile`, seed 1, `regional`, four cores of a machine that was compiling, almost no steal. Cells are detection/clearing in seconds and the estimate's error. Bold ones missed a target. A is the first build, in which late wakeups

@@ -52,6 +52,22 @@ TEST_F(DeliveryMeterTest, OneLargeReadDoesNotRaiseTheNextReport) {
   EXPECT_NEAR(Rate(RunFor(100ms, 6).value().late_paths(0).delivered_bps()) / 60_Mbps, 1, 0.01);
 }
 
+TEST_F(DeliveryMeterTest, ReadsThatCompleteLateDoNotRaiseTheRateOfALongBacklog) {
+  RunFor(2s, 10);
+  RunFor(2s, 6);
+  RunFor(200ms, 3);
+  // The last two windows of 800 ms include the delayed reads, but not all of their delay.
+  RunFor(600ms, 6);
+  RunFor(100ms, 12);
+  EXPECT_NEAR(Rate(RunFor(200ms, 6).value().late_paths(0).delivered_bps()) / 60_Mbps, 1, 0.01);
+}
+
+TEST_F(DeliveryMeterTest, ALongBacklogReportsASecondDropWithinOneWindow) {
+  RunFor(2s, 10);
+  RunFor(3s, 6);
+  EXPECT_NEAR(Rate(RunFor(1s, 3).value().late_paths(0).delivered_bps()) / 30_Mbps, 1, 0.01);
+}
+
 TEST_F(DeliveryMeterTest, OnlyADrainedQueueRestartsTheReportedDuration) {
   RunFor(2s, 10);
   RunFor(1s, 5);  // Leaves a queue of 500 ms.

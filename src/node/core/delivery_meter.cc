@@ -9,6 +9,9 @@ namespace {
 constexpr Duration kMaxSilenceTime = 250ms;
 constexpr Duration kMinReportedDuration = 300ms;
 constexpr Duration kMaxRateWindow = 800ms;
+// A single path gets its limit after this much lateness. A slow one completes so few reads in
+// kMaxRateWindow that their rate can exceed its own by more than the limit's slack.
+constexpr Duration kMaxBacklogWindow = 2500ms;
 // The bursts of reads vary a queue by about this much, so only a shorter one ends a backlog.
 constexpr Duration kMinBacklogTime = DeliveryMeter::kMaxReplyTime / 2;
 
@@ -38,13 +41,14 @@ std::optional<pb::LatePath> OriginMeter::TakeSample(Instant now) {
   bool is_interrupted = now - activity_time_ > kMaxSilenceTime + DeliveryMeter::kSampleInterval;
   if (has_activity_.exchange(false)) activity_time_ = now;
   is_interrupted |= now - activity_time_ > kMaxSilenceTime;
-  std::erase_if(samples_, [&](const Sample& old) { return now - old.time > kMaxRateWindow; });
+  std::erase_if(samples_, [&](const Sample& old) { return now - old.time > kMaxBacklogWindow; });
   const auto compute_rate = [&](const Sample& start) {
     return start.time < now ? (sample.delivered - start.delivered) / (now - start.time) : Rate();
   };
   samples_.push_back(sample);
   const Rate former_rate = FindRecentRate().value_or(Rate());
-  const Rate recent_rate = compute_rate(samples_.front());
+  const Rate recent_rate =
+      compute_rate(*std::ranges::lower_bound(samples_, now - kMaxRateWindow, {}, &Sample::time));
   recent_bps_ = recent_rate.count();
   const Bytes pending_size(pending_size_);
   if (is_interrupted || pending_size <= recent_rate * kMinBacklogTime) backlog_start_ = now;
@@ -54,7 +58,7 @@ std::optional<pb::LatePath> OriginMeter::TakeSample(Instant now) {
   if (now - lateness_start_ < kMinReportedDuration) return std::nullopt;
   Rate rate = compute_rate(*std::ranges::upper_bound(samples_, backlog_start_, {}, &Sample::time));
   // A read counts when it completes, so one window can exceed the path's rate by a whole read.
-  if (now - backlog_start_ > kMaxRateWindow) rate = std::min(rate, former_rate);
+  if (now - backlog_start_ > kMaxRateWindow) rate = std::min({rate, recent_rate, former_rate});
   pb::LatePath report;
   report.set_duration_us((now - backlog_start_).count());
   report.set_delivered_bps(rate.count());
