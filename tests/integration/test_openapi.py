@@ -75,6 +75,7 @@ def test_every_operation_matches_its_description(cluster, tmp_path):
     call("get", "/v1/titles/{id}/subtitles/{language}.vtt", 404, id="title-0", language="eng")
     redirect = call("get", "/v1/titles/{id}/stream.ts", 302, id="title-0")
     call("get", "/v1/titles/{id}/master.m3u8", 404, id="absent")
+    call("get", "/v1/titles/{id}/manifest.mpd", 404, id="absent")
     call("get", "/v1/nodes/{node}/streams", 200, node=redirect.headers["Wavelength-Relay"])
     for kind in ("egress", "buffer"):
         call("get", "/v1/resources/{node}/{kind}", 200, node="relay-0", kind=kind)
