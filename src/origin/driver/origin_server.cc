@@ -45,7 +45,11 @@ OriginServer::OriginServer(const OriginConfig& config, double byte_scale,
       library_(*titles_),
       pacer_(ConvertWireRateToGoodput(config.egress)) {}
 
-OriginServer::~OriginServer() { disk_.Stop(); }
+OriginServer::~OriginServer() {
+  disk_.Stop();
+  // HandleCommand uses workers_, which are destroyed before node_.
+  if (node_) node_->Stop();
+}
 
 Status OriginServer::StartListeners(const OriginConfig& config) {
   WL_ASSIGN_OR_RETURN(
