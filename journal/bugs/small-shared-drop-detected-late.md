@@ -1,6 +1,6 @@
 # A drop of a small shared link is rarely detected late (open)
 
-- **Finder:** the simulation; [earlier attempts](../shared-link-measurement.md#the-remaining-late-detections) left 3 of 349 drops.
+- **Finder:** the simulation; [earlier attempts](../../journal/shared-link-measurement.md#the-remaining-late-detections) left 3 of 349 drops.
 - **Symptom:** In 800 seeds of `small_backbone_drop.toml` on `rural`, 583 drops overcommitted the link. One, of seed 687, was detected after 1.44 s and cleared after 1.48 s, without a stall.
 - **Cause, in that seed:** The drop fell into a long probe, so the next looked like a falling rate. In the third, one site's paths had a least delay of 212 ms and the other's 197 ms. That counts as a queue of their own, so the two
   uplinks were blamed, and the backbone needed two more probes.
