@@ -5,7 +5,7 @@ lose their CPU time together. Once that is fixed: does the full size hold with t
 relays, of a site, and of two relays with the leader and a store? Two fifths of the size, with the same load on each host, answer the first question.
 
 **Answer.** Healthy links now rarely get limits, and on hosts with little steal one shard carried 210,000 viewers without a stall. **No run kept every promise through its faults, and the loss of ten relays collapsed the shard in both runs.**
-The leader's one core thread is the limit: on these hosts it is 50 to 65% busy before any fault, and logs 3,500 to 7,000 records a second when it is overloaded.
+The leader's one core thread is the limit: on these hosts it is 50 to 70% busy before any fault, and logs about 2,500 to 7,000 records a second when it is overloaded.
 
 ## Runs
 
@@ -53,11 +53,11 @@ The last ones were on slower machines: three of the 32 load hosts were up to 5.8
 |---|---|---|
 | One relay | Failovers took at most 0.7 s in A, but 7.0, 4.8 and 21 s in C, D and F | Not traced. In C, a neighboring host of that region lost half of its CPU time |
 | The leader | Plays were late for 10 s in A and D. C never recovered | [A late play was planned twice](overload-amplification.md), which made the next one late. With that fixed, D had about 20 reconnections a second after 4 s, where C had 1,000 |
-| An origin's link | Its limit came after about 3, 0.6 and 0.5 s in A, C and D, and was within 2% | It then rose by 8% or more and fell again, presumably because that shaper passes short bursts |
+| An origin's link | Its limit came after 3.6, 0.6 and 0.5 s in A, C and D, and was within 2% | It then rose by 8% or more and fell again, presumably because that shaper passes short bursts |
 | A site's link | A and C found no limit. D and F found it after about 1.1 s | One starved origin had hidden the queue, as far as the simulation shows. In D the limit ended falsely after 13 s, and about 2,700 streams stalled |
 | Ten relays of a region | Over 5,000 failovers took more than 3 s. Plays were late in all regions, for 40 s in B and to the end in E | The leader logged 390 failovers a second in B and about 1,200 in E. The 7,000 handshakes saturated the region's three remaining hosts, whose viewers then failed over too |
 | Two relays, the leader and a store; a site | Not separable from that collapse | After the site's loss, 1,000 to 1,500 streams a second changed their origin, of about 50,000 |
-| None, at 220 to 240 s | A and C refused 1,357 and 8,405 plays for `no_capacity` | The origins fill, and caches relieve them only afterwards. `plan` queues those plays and refuses none |
+| None, at 220 to 240 s | A and C refused 1,357 and 8,405 plays, nearly all for `no_capacity` | The origins fill, and caches relieve them only afterwards. `plan` queues those plays and refuses none |
 
 ## Other violations
 
