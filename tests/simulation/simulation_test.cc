@@ -258,7 +258,9 @@ TEST(SimulationTest, HostsThatLoseMostOfTheirCpuTimeForSecondsShedFewStreams) {
   EXPECT_THAT(result.limited_shared_links, testing::IsEmpty());
 }
 
-TEST(SimulationTest, FiveShardsQueueNoPlayOnOriginsThatFillWithinSeconds) {
+class FillingOriginsTest : public testing::TestWithParam<uint64_t> {};
+
+TEST_P(FillingOriginsTest, FiveShardsQueueNoPlayOnOriginsThatFillWithinSeconds) {
   constexpr std::string_view kScenario = R"(
       duration_s = 6
       byte_scale = 0.0625
@@ -269,16 +271,15 @@ TEST(SimulationTest, FiveShardsQueueNoPlayOnOriginsThatFillWithinSeconds) {
       load = {plays_per_second = 150})";
   SimulationPlan plan{ParseScenario(kScenario, {}).value()};
   plan.steal.max_fraction = 0.5;
-  for (uint64_t seed = 1; seed <= 20; ++seed) {
-    SCOPED_TRACE(seed);
-    plan.scenario.seed = seed;
-    const SimulationResult result = RunSimulation(plan).value();
-    EXPECT_THAT(result.violations, testing::IsEmpty());
-    EXPECT_GT(result.admitted_count, 750);
-    EXPECT_THAT(result.limited_shared_links, testing::IsEmpty());
-    EXPECT_EQ(result.report.queued_count, 0);
-  }
+  plan.scenario.seed = GetParam();
+  const SimulationResult result = RunSimulation(plan).value();
+  EXPECT_THAT(result.violations, testing::IsEmpty());
+  EXPECT_GT(result.admitted_count, 750);
+  EXPECT_THAT(result.limited_shared_links, testing::IsEmpty());
+  EXPECT_EQ(result.report.queued_count, 0);
 }
+
+INSTANTIATE_TEST_SUITE_P(Seeds, FillingOriginsTest, testing::Range<uint64_t>(1, 21));
 
 TEST(SimulationTest, ASilentRelayExcusesOnlyTheHlsStallsThatItExplains) {
   constexpr std::string_view kScenario = R"(
