@@ -194,6 +194,7 @@ These record measurements of one commit, and decide nothing by themselves.
 - [A backlog of plays on one machine](play-backlog.md)
 - [The evening peak on one machine](evening-peak.md)
 - [The baseline](baseline.md)
+- [Performance before 0.4.0](performance-before-0.4.0.md)
 - [Separate machines](separate-machines.md)
 - [What a matrix of drops found](drop-matrix.md)
 - [The matrices and the main job for 0.3.0](final-matrices.md)

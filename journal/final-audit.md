@@ -36,7 +36,7 @@ retry a 503 when it read a stream's changes. In one, a frame was 0.19 s late, fo
 
 Another model repeated the check on a smaller cluster: 13 one-core machines with about 140 viewers at `byte_scale` 1/4,
 and one soak. Those runs are of `79f49b8`. Two product changes followed, to an origin's deadline order and to
-renegotiation, and they have run only on one machine. [The performance page](../docs/performance.md#failures) has the
+renegotiation, and they have run only on one machine. [A later entry](performance-before-0.4.0.md#failures) has the
 figures. No promise was broken within its assumptions.
 
 | Finding | Diagnosis |

@@ -82,7 +82,7 @@ and `egress10`'s `drop`, `two_drops`, `new_streams`, `takeover`, `relay_kill` an
 
 ## What the fixes cost
 
-From `a190e7a` to `f086291`, [the main job](../docs/performance.md#the-main-job)'s median CPU time rose by 2%, from 990 s to 1,010 s, and the ranges overlap. The controllers use 12% more. That span includes start bursts, which explain the
+From `a190e7a` to `f086291`, [the main job](performance-before-0.4.0.md#the-main-job)'s median CPU time rose by 2%, from 990 s to 1,010 s, and the ranges overlap. The controllers use 12% more. That span includes start bursts, which explain the
 shorter startups and seeks, and excludes the two later fixes of delayed locates.
 
 | Mean cores | `a190e7a` | `f086291` |

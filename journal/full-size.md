@@ -75,7 +75,7 @@ The relays sent 18.7 Gb/s. Their hosts spent 52 cores in the kernel and the tunn
 
 Cluster 1 admitted 7,000 to 13,800 plays a second. The median play waited 5.6 s for its connection and 1.1 s for its decision. The relays' HTTP threads ran on 23 cores and
 waited for 60 more, the load's handshakes took 14, and the leader's core thread 0.75. So the last plays were last in the queues for handshakes, and the leader is the next limit, at
-[about 15,000 a second](../docs/performance.md#overload). The few viewers that started later or never had paused or sought before their first frame.
+[about 15,000 a second](performance-before-0.4.0.md#overload). The few viewers that started later or never had paused or sought before their first frame.
 
 On cluster 2, a backlog of 16,000 plays beside 2,000 a second left none without a reply, refused 9 and stalled none. The p50 was normal 2 to 3 s after it, and the p99 after 4 to 5 s.
 

@@ -76,7 +76,7 @@ On separate machines these clients overload something else; see [the full size](
 
 ## The leader under overload
 
-The scenario of [the `bench-control --relay-calls` figure](../docs/performance.md#overload). The emulated relays make no handshakes with viewers, so it measures the leader alone.
+The scenario of [the `bench-control --relay-calls` figure](performance-before-0.4.0.md#overload). The emulated relays make no handshakes with viewers, so it measures the leader alone.
 `tenfold_overload.toml` has real relays and was not measured: one machine cannot generate ten times its own rate of TLS plays.
 
 ```toml

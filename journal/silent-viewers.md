@@ -72,4 +72,4 @@ two such runs had two takeovers and none. The bound of 1,024 retries in a turn r
 ## What remains
 
 A viewer that returns after 9 s on a full cluster waits as `suspended`, ahead of new plays. One that returns after 129 s needs a new play.
-The next step is to let a relay prefer the TLS handshakes of failovers, as a controller does; see [the known exceptions](../docs/promises.md#known-exceptions).
+The next step is to let a relay prefer the TLS handshakes of failovers, as a controller does; see [the known exceptions](../docs/known-issues.md).

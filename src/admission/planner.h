@@ -23,9 +23,9 @@ struct OtherShardsState {
   bool has_returning_viewers = false;  // See Planner::HasReturningViewers.
 };
 
-// Decides the path, rendition and schedules of every stream of one shard. Deterministic and
-// single-threaded, with no I/O and no clock. AbortChange, ConfirmChange and the queries require a
-// known stream.
+// Decides the path, rendition and schedules of every stream of one shard. Deterministic, also after
+// StartLedgerWorker, with no I/O and no clock. Not thread-safe. AbortChange, ConfirmChange and the
+// queries require a known stream.
 class Planner {
  public:
   Planner(const AdmissionConfig& config, uint32_t shard, uint64_t seed);
@@ -99,7 +99,7 @@ class Planner {
   // Takes the rate of the viewer's own link, which limits the rendition for kAccessLimitLifetime.
   void LimitAccessRate(StreamId id, Rate rate, LedgerTime now);
 
-  // Called every 20 ms and after a capacity change, on the leader. Bounded work per call.
+  // Called on each tick of the leader's timer and after a capacity change. Bounded work per call.
   // Changes that need no progress: dequeues, queue timeouts, re-protection, cache fills, evictions.
   // `batch_size` scales that bound, here and in SelectStreamsToReplan.
   std::vector<StreamChange> RunMaintenance(LedgerTime now, size_t batch_size = kMaxReplanBatchSize);

@@ -1,4 +1,4 @@
-"""Hard drops in the simulation. Each expected failure is an exception of docs/promises.md."""
+"""Hard drops in the simulation. Each expected failure is in docs/known-issues.md."""
 
 import json
 

@@ -1,4 +1,4 @@
-"""Shows the known exceptions for nodes that lack CPU time. Each test is expected to fail.
+"""Shows the known issues for nodes that lack CPU time. Each test is expected to fail.
 
 Signals withhold the CPU time, so that other tests keep theirs. No outcome is deterministic.
 """

@@ -1,4 +1,4 @@
-"""Shows a known exception of docs/promises.md on real processes. It fails in some runs."""
+"""Shows an issue of docs/known-issues.md on real processes. It fails in some runs."""
 
 import pytest
 

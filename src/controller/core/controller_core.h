@@ -17,7 +17,7 @@ class Leader;
 class TitleRegistry;
 
 // One controller of one shard, as a deterministic state machine: events and time in, effects out.
-// It starts as a standby. Single-threaded; `titles` and `effects` must outlive it.
+// It starts as a standby. Not thread-safe; `titles` and `effects` must outlive it.
 class ControllerCore {
  public:
   ControllerCore(ControllerOptions options, const TitleRegistry& titles, ControllerEffects& effects,
