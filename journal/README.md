@@ -198,6 +198,7 @@ These record measurements of one commit, and decide nothing by themselves.
 - [Separate machines](separate-machines.md)
 - [What a matrix of drops found](drop-matrix.md)
 - [The matrices and the main job for 0.3.0](final-matrices.md)
+- [Failing seeds during the work on 0.4.0](failing-seeds.md)
 - [Soak](soak.md)
 - [The soaks for 0.3.0](final-soak.md)
 - [The audit on a real network](real-network-audit.md)
