@@ -9,7 +9,7 @@ namespace {
 
 constexpr Duration kRetryInterval = 100ms;
 constexpr size_t kMaxChangesPerCall = 256;
-// For this long, the end of a burst may not take the capacity that probes measure for its start.
+// For this long, the end of a burst may not take the capacity that is measured for its start.
 constexpr Duration kMaxBurstProbeTime = 1s;
 
 // A request is queued if the forecast for this multiple of the demand ahead of it, plus the margin,

@@ -5,9 +5,9 @@
 namespace wavelength {
 namespace {
 
-// One probe of a shared link ends within this time. Behind full relays, no later one proves more.
+// One proof of a shared link ends within this time. Behind full relays, no later one proves more.
 constexpr Duration kMaxFailoverProbeWait = 150ms;
-// Of the logged load. A lower measurement follows an outage of the probes, or precedes a new limit.
+// Of the logged load. A lower measurement follows an outage of the proofs, or precedes a new limit.
 constexpr double kMinRestrictedFraction = 0.9;
 
 bool IsFull(LedgerResource& resource) {
@@ -51,7 +51,7 @@ bool LoggedLoad::FitsPendingLoad(StreamId id, bool includes_holds) {
     if (resource.GetLoad().FitsIncrease(load, former, resource.budget.GetAvailableRate() - held)) {
       return true;
     }
-    // A stream without a path does not wait in TryAddChange. Its own load would raise no probe
+    // A stream without a path does not wait in TryAddChange. Its own load would raise no offer
     // above what another shard, with a higher measurement, may use.
     if (resource.budget.withheld > 0) RequestProbe(resource, load);
     return false;
@@ -81,7 +81,7 @@ bool LoggedLoad::TryAddChange(StreamId id) {
   return true;
 }
 
-// The demand must outlast the change, which may be aborted before a probe has run.
+// The demand must outlast the change, which may be aborted before a proof has ended.
 void LoggedLoad::RequestProbe(const LedgerResource& resource, const SlotLoad& load) {
   if (resource.budget.measured < resource.budget.unrestricted_limit) {
     ledger_.RaiseUnmeasuredDemand(resource.id, load.peaks.FindPeak() + resource.budget.withheld);

@@ -64,7 +64,7 @@ class PathSearch {
     return !origins_.empty();
   }
 
-  // A play is refused only if no relay fits. One that lacks only a measurement waits for a probe.
+  // A play is refused only if no relay fits. One that lacks only a measurement waits for a proof.
   // A forced change is refused only if no relay can carry the floors.
   bool ShouldTryOtherRelays() const {
     if (rules_.priority == Priority::kForced) return !rules_.required_relay;
@@ -197,7 +197,7 @@ class PathSearch {
     return !fit.failure;
   }
 
-  // Calls `check` for each node until one has no failure. Otherwise returns a failure that a probe
+  // Calls `check` for each node until one has no failure. Otherwise returns a failure that a proof
   // can cure, or the first that departures can cure, or the first failure, or `fallback`.
   static PlacementFailure TryNodes(const NodeList& nodes, Shortage fallback, auto check) {
     PlacementFailure result;

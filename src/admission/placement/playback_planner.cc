@@ -114,7 +114,7 @@ class OptionSearch {
       if (saturated_link && option.priority == Priority::kForced) {
         return Shortage{RefusalReason::kUnmeasured, saturated_link};
       }
-      // A cheaper plan is better than a stall during a probe.
+      // A cheaper plan is better than a stall during a measurement.
       rules.needs_measurement = ((facts & kInterrupted) != 0 || !can_await_probe) &&
                                 option.priority < Priority::kCritical;
       rules.keeps_floor_limit = (facts & (kKeepsFloorLimit | kInterrupted)) == kKeepsFloorLimit;
@@ -141,7 +141,7 @@ class OptionSearch {
       if (!failure->resource) continue;
       LedgerResource& resource = ledger_.GetResource(*failure->resource);
       if (resource.FindHeadroom() < 0) facts |= kMayTakeSpare;
-      // The probe that measures the link ends sooner than a startup at the floor rate would.
+      // The measurement of the link ends sooner than a startup at the floor rate would.
       if (resource.budget.is_saturated && (facts & kInterrupted) != 0 && !is_protected) {
         saturated_link = failure->resource;
         max_startup_delay_ = std::max(ComputeMaxStall(stream_),

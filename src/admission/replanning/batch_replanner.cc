@@ -398,7 +398,7 @@ void BatchReplanner::UpgradeStream(ReportedStream& reported) {
       upgrade_waiters_.RecordFailure(streams_.GetEntry(stream.id), *failure->resource);
     }
   }
-  // The best rendition may fit after a probe.
+  // The best rendition may fit after a proof.
   if (is_lagging || failure->reason == RefusalReason::kUnmeasured) return;
   const uint32_t lowest = FindLowestUpgradeRendition(stream, ledger_.now());
   for (uint32_t rendition = stream.renditions.best + 1; rendition <= lowest; ++rendition) {

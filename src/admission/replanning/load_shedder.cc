@@ -367,7 +367,7 @@ class LoadShedder {
     const PlannedStream& stream = *reported.stream;
     const StreamPath& path = stream.reservation.path;
     PlacementRules rules{.priority = priority, .avoided_node = path.origin, .avoided_link = &link_};
-    // A move that waits for a probe can be aborted again, and a downgrade cannot. Only a
+    // A move that waits for a proof can be aborted again, and a downgrade cannot. Only a
     // deep drop may suspend a stream instead.
     rules.needs_measurement =
         (facts_ & situation::kOverdue) != 0 &&

@@ -230,7 +230,7 @@ void ChangePipeline::LogChanges() {
   AbortReconnectsThatLostCapacity();
 }
 
-// A cheaper plan takes one round trip, and the next probe may not restore the measurement.
+// A cheaper plan takes one round trip, and the next proof may not restore the measurement.
 void ChangePipeline::AbortReconnectsThatLostCapacity() {
   const auto has_lost_capacity = [this](StreamId id) {
     return pending_.at(id)->is_measured_reconnect &&

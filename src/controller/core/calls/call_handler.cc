@@ -23,7 +23,7 @@ constexpr Duration kMaxPlayAge = 1500ms - 420ms - 80ms;
 constexpr Duration kMaxRelayPathDelay = (kHandshakeRoundTripCount + 1) * kMaxQueueDelay;
 // A burst's plays are queued at once, for long enough that all of the waiting ones are retried.
 constexpr Duration kBurstDuration = 100ms;
-// How long another call is retried while a node does not answer, or its change awaits a probe.
+// How long another call is retried while a node does not answer, or its change awaits a proof.
 constexpr Duration kStreamRetryTimeout = 2500ms;
 // Another attempt of an old play may have started a stream that has ended since. Admitting it again
 // after a longer delay would hold its reservation past the 15 s bound of a reclaim.
