@@ -19,6 +19,7 @@ struct SimulateArguments {
   std::optional<NetworkProfile> network;
   std::optional<double> hls_fraction;
   StealOptions steal;
+  int bucket_ms = 0;
   bool prints_trace = false;
   bool prints_json = false;
   SeedSweep sweep{.thread_count = std::thread::hardware_concurrency()};
@@ -57,6 +58,7 @@ Status ExecuteSimulate(const SimulateArguments& arguments) {
     }
     if (!scenario) return plan;
     plan.steal = arguments.steal;
+    plan.model.shaper_bucket_size = 1ms * arguments.bucket_ms;
     plan.scenario.seed = seed;
     plan.scenario.network = arguments.network.value_or(scenario->network);
     return plan;
@@ -128,6 +130,11 @@ CommandAction ConfigureSimulate(CLI::App& command) {
   command
       .add_flag("--steal-from-links", arguments->steal.stops_links,
                 "The links of a machine stop for the same fraction of the time")
+      ->needs(scenario);
+  command
+      .add_option("--bucket-ms", arguments->bucket_ms,
+                  "A link whose capacity a fault sets has a token bucket of this time at its rate")
+      ->check(CLI::Range(0, 10'000))
       ->needs(scenario);
   command.add_option("--threads", arguments->sweep.thread_count, "Seeds that run in parallel")
       ->check(CLI::Range(1, 1024));

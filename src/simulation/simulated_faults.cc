@@ -102,12 +102,14 @@ void SimulatedFaults::SetCapacity(const Fault& fault, const FaultTarget& target)
     return (disk ? *disk : disk.emplace()).SetGoodput(wire_rate, world_.clock.now());
   }
   if (target.kind == FaultTargetKind::kSharedLink) {
-    return world_.topology.GetSharedLink(fault.target)
-        .SetGoodput(ConvertWireRateToGoodput(wire_rate), world_.clock.now());
+    SimulatedSharedLink& link = world_.topology.GetSharedLink(fault.target);
+    link.bucket.SetSize(world_.model.shaper_bucket_size);
+    return link.SetGoodput(ConvertWireRateToGoodput(wire_rate), world_.clock.now());
   }
   SimulatedHost& host = world_.hosts.at(target.nodes.front());
   SimulatedLink& link = target.kind == FaultTargetKind::kIngress ? host.ingress : host.egress;
   link.SetGoodput(ConvertWireRateToGoodput(wire_rate), world_.clock.now());
+  link.bucket.SetSize(world_.model.shaper_bucket_size);
   link.is_sender_limited =
       world_.model.are_origin_drops_cpu_limits &&
       std::ranges::any_of(world_.cluster.origins, [&](const OriginConfig& origin) {

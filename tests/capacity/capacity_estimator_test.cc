@@ -33,7 +33,9 @@ class CapacityEstimatorTest : public testing::Test {
     const Bytes deliverable =
         std::min(backlog_ + submitted, media_path_rate_ * kSlotTime + min_padding);
     const bool is_shaper_late = late_slot_interval_ > 0 && slot_count_ % late_slot_interval_ == 0;
-    const Bytes delivered = is_shaper_late ? 0_B : std::min(deliverable, capacity_ * kSlotTime);
+    tokens_ = std::min(tokens_, capacity_ * bucket_time_) + capacity_ * kSlotTime;
+    const Bytes delivered = is_shaper_late ? 0_B : std::min(deliverable, tokens_);
+    tokens_ -= delivered;
     backlog_ += submitted - delivered;
     now_ += kSlotTime;
     reverse_queue_slot_count_ += has_reverse_queue_;
@@ -106,6 +108,8 @@ class CapacityEstimatorTest : public testing::Test {
   Instant now_{100s};
   int slot_count_ = 0;
   Bytes waiting_media_;
+  Duration bucket_time_{};
+  Bytes tokens_;
   Bytes backlog_;
   Bytes padding_;
 };
@@ -462,6 +466,65 @@ TEST_F(CapacityEstimatorTest, TheLimitRisesInOneStepAfterTheHoldDown) {
   EXPECT_GE(recovery_time, 4s);
   EXPECT_LE(recovery_time, 6s);
   EXPECT_EQ(estimator_.limit(), kLinkRate);
+}
+
+// The parameter is the time that the link's token bucket holds, in milliseconds.
+class TokenBucketTest : public CapacityEstimatorTest, public testing::WithParamInterface<int> {
+ protected:
+  void DropLink() {
+    StartLoad(kUsableRate, 900_Mbps);
+    capacity_ = 600_Mbps;
+    bucket_time_ = 1ms * GetParam();
+    RunUntilLimitChanges(5s);
+    ASSERT_NEAR(estimator_.limit() / capacity_, 1, 0.01);
+    media_rate_ = 400_Mbps;
+  }
+};
+INSTANTIATE_TEST_SUITE_P(Sizes, TokenBucketTest, testing::Values(10, 50, 200, 1000));
+
+TEST_P(TokenBucketTest, TheBurstsOfAShaperRaiseNoLimit) {
+  DropLink();
+  EXPECT_EQ(RunUntilLimitChanges(120s), 120s);
+}
+
+TEST_P(TokenBucketTest, TheBurstsOfAPolicerRaiseNoLimit) {
+  max_queue_delay_ = 0us;
+  DropLink();
+  EXPECT_EQ(RunUntilLimitChanges(120s), 120s);
+}
+
+TEST_P(TokenBucketTest, TheLimitEndsOnceTheLinkHasRecovered) {
+  DropLink();
+  RunFor(20s);
+  capacity_ = kLinkRate;
+  EXPECT_LT(RunUntilLimitChanges(30s), 15s);
+  EXPECT_EQ(estimator_.limit(), kLinkRate);
+}
+
+TEST_F(CapacityEstimatorTest, APartialRecoveryRaisesTheLimitToTheSustainedRate) {
+  StartLoad(kUsableRate, 900_Mbps);
+  capacity_ = 600_Mbps;
+  bucket_time_ = 100ms;
+  RunUntilLimitChanges(5s);
+  media_rate_ = 400_Mbps;
+  capacity_ = 750_Mbps;
+  RunUntilLimitChanges(30s);
+  EXPECT_NEAR(estimator_.limit() / capacity_, 0.985, 0.015);
+}
+
+TEST_F(CapacityEstimatorTest, ALinkWhoseOffersKeepFailingGetsNoneInADrainCycle) {
+  StartLoad(kUsableRate, 200_Mbps);
+  const auto has_offer_in_drain_cycle = [&] {
+    CapacityEstimator estimator = estimator_;
+    estimator.SetDemand(demand_, now_);
+    estimator.StartCycle(now_, /*is_drain_cycle=*/true);
+    return estimator.GetOffer(now_).has_value();
+  };
+  sender_rate_ = 300_Mbps;
+  RunFor(3 * kBatchCycle);
+  EXPECT_TRUE(has_offer_in_drain_cycle());
+  RunFor(6 * kBatchCycle);
+  EXPECT_FALSE(has_offer_in_drain_cycle());
 }
 
 TEST_F(CapacityEstimatorTest, ProofsExpireWithinASecondWithoutSlots) {

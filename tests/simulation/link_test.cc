@@ -18,6 +18,15 @@ TEST(SimulatedLinkTest, QueuedBytesPassAtANewRate) {
   EXPECT_EQ(link.GetBacklogDelay(2s), 100ms);
 }
 
+TEST(SimulatedLinkTest, ATokenBucketPassesOneBurstAndRefillsWhileTheLinkIsIdle) {
+  SimulatedLink link;
+  link.SetGoodput(8_Mbps, 0s);
+  link.bucket.SetSize(1s);
+  EXPECT_EQ(link.TransmitBytes(Bytes(1'000'000), 0s), 250ms);
+  EXPECT_EQ(link.TransmitBytes(Bytes(2'000'000), 0s), 2s);
+  EXPECT_EQ(link.TransmitBytes(Bytes(1'000'000), 2500ms), 3s);
+}
+
 TEST(SimulatedSharedLinkTest, BytesThatArriveLaterLeaveTheLinkFreeUntilThen) {
   SimulatedSharedLink link;
   link.SetGoodput(8_Mbps, 0s);

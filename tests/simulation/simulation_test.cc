@@ -122,6 +122,23 @@ TEST(SimulationTest, AFullSharedLinkDoesNotHideAnOriginWithoutCpuTime) {
   EXPECT_LT(report.max_overcommit, 3s);
 }
 
+TEST(SimulationTest, AnUndeclaredLinkBehindATokenBucketKeepsItsLimit) {
+  constexpr std::string_view kScenario = R"(
+      duration_s = 40
+      byte_scale = 0.25
+      catalog = {title_count = 12, duration_s = [300, 600], mean_rate = "2 Mb/s"}
+      link = [{name = "backbone", rate = "300 Mb/s", declared = false}]
+      admission = {max_cache_fraction = 0}
+      load = {initial_viewer_count = 120, ramp_s = 4}
+      fault = [{at_s = 8, action = "set_capacity", target = "backbone", capacity = "180 Mb/s"}])";
+  SimulationPlan plan{ParseScenario(kScenario, {}).value()};
+  plan.model.shaper_bucket_size = 100ms;
+  const SimulationResult result = RunSimulation(plan).value();
+  EXPECT_THAT(result.violations, testing::IsEmpty());
+  EXPECT_GT(result.report.max_overcommit, 0s);
+  EXPECT_LE(result.report.max_schedule_change_count, 2);
+}
+
 TEST(SimulationTest, FindsTheDropOfEachKindOfLink) {
   constexpr std::string_view kScenario = R"(
       duration_s = 12

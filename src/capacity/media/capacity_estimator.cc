@@ -57,6 +57,9 @@ constexpr double kMinPacingFraction = 0.65;
 // false suspicion stalls no stream.
 constexpr double kMinMeasuringFraction = 0.1;
 
+// A bottleneck whose queue timestamps show has a limit within this many cycles.
+constexpr int kMaxShortCycleCount = 5;
+
 // Each change of `measured` is a log record, so it stays below a proof by the proofs' usual
 // scatter.
 constexpr double kProofScatterFraction = 0.2;
@@ -126,15 +129,21 @@ void CapacityEstimator::StartOffer(Instant now, bool is_immediate) {
             is_immediate};
 }
 
-void CapacityEstimator::EndTest(Instant now) {
-  const Rate limit = recovery_.EndTest(limit_, *std::exchange(test_proof_, std::nullopt), now);
+void CapacityEstimator::RaiseLimit(const LinkSlot& slot) {
+  const std::optional<SustainedOffer::Result> result = recovery_.AddSlot(slot, limit_);
+  if (!result) return;
   // The link may now be faster than its nodes. If it is not, a batch finds its new limit.
-  SetLimit(kind_ == LinkKind::kUndeclared && limit > limit_ ? max_rate_ : limit);
+  const bool is_unknown = kind_ == LinkKind::kUndeclared && !result->is_bottleneck;
+  SetLimit(is_unknown ? max_rate_ : std::max(result->rate, limit_));
 }
 
-void CapacityEstimator::StartCycle(Instant now) {
-  if (test_proof_ && now >= offer_.end_time + kTestReportTime) EndTest(now);
-  if (is_measuring_drop() || test_proof_) return;
+void CapacityEstimator::StartCycle(Instant now, bool is_drain_cycle) {
+  if (test_proof_ && now >= offer_.end_time + kTestReportTime)
+    recovery_.EndTest(limit_, *std::exchange(test_proof_, std::nullopt), now);
+  if (is_measuring_drop() || test_proof_ || recovery_.sustained_offer()) return;
+  const bool is_short = FindProvenRate(now) < sufficient_rate_.ScaleBy(1 - kProofScatterFraction);
+  short_cycle_count_ = is_short ? std::min(short_cycle_count_ + 1, kMaxShortCycleCount) : 0;
+  if (is_drain_cycle && short_cycle_count_ == kMaxShortCycleCount) return;
   const bool is_limit_unused = kind_ == LinkKind::kUndeclared && target_ < limit_ / 2;
   if (!is_limit_unused || test_time_ < now - kUnusedLimitTestInterval) {
     if (const std::optional<Rate> rate = recovery_.StartTest(limit_, now)) {
@@ -189,6 +198,7 @@ void CapacityEstimator::AddSlot(LinkSlot slot) {
   if (const auto drop = detector_.AddSlot(slot, history_, limit_, has_proven_demand))
     HandleDrop(*drop, now);
   CorrectLimit(slot);
+  RaiseLimit(slot);
   ExpireProofs(now);
 }
 
@@ -262,6 +272,10 @@ std::optional<LinkOffer> CapacityEstimator::GetOffer(Instant now) const {
     return LinkOffer{measurement_start_time_, measurement_start_time_ + kProofLifetime, *rate,
                      /*is_immediate=*/true};
   }
+  if (const std::optional<SustainedOffer>& offer = recovery_.sustained_offer();
+      offer && now < offer->end_time()) {
+    return LinkOffer{offer->start_time(), offer->end_time(), offer->rate(), /*is_immediate=*/true};
+  }
   return now < offer_.end_time ? std::optional(offer_) : std::nullopt;
 }
 
@@ -272,7 +286,8 @@ Rate CapacityEstimator::GetPacingRate(Instant now) const {
       std::clamp(history_.ComputeMeanRate(now - kBatchCycle).ScaleBy(kOfferRatio),
                  limit_.ScaleBy(kMinRoutinePacingFraction), limit_);
   const Rate offer_rate = test_proof_ ? offer_.rate : limit_;
-  const Rate rate = now < offer_.end_time ? offer_rate : routine_rate;
+  Rate rate = now < offer_.end_time ? offer_rate : routine_rate;
+  if (const auto& offer = recovery_.sustained_offer()) rate = offer->rate();
   const Duration excess = std::max(detector_.GetBacklogTime(limit_) - kToleratedBacklogTime, 0us);
   return rate.ScaleBy(std::max(1 - ToSeconds(excess) / ToSeconds(kDrainTime), kMinPacingFraction));
 }

@@ -41,8 +41,10 @@ class CapacityEstimator {
   void RestoreLimit(Rate limit, Instant now);
   // The peak of the reservations, with the requests that wait for a proof.
   void SetDemand(Rate demand, Instant now);
-  // Call when a batch of media begins.
-  void StartCycle(Instant now);
+  // Call when a batch of media begins. In a drain cycle, a link whose offers keep failing gets
+  // none. They may sustain a queue that is older than the timestamps' baseline, and so is
+  // invisible.
+  void StartCycle(Instant now, bool is_drain_cycle = false);
   void AddSlot(LinkSlot slot);
   // Call while no slot arrives.
   void ExpireProofs(Instant now);
@@ -76,7 +78,7 @@ class CapacityEstimator {
   void HandleDrop(const MeasuredDrop& drop, Instant now);
   void CorrectLimit(const LinkSlot& slot);
   void SetLimit(Rate limit);
-  void EndTest(Instant now);
+  void RaiseLimit(const LinkSlot& slot);
   void UpdateTarget();
   void StartOffer(Instant now, bool is_immediate);
 
@@ -99,6 +101,7 @@ class CapacityEstimator {
   LimitRecovery recovery_;
   LinkOffer offer_;
   Rate offer_target_;                   // The target_ for which offer_ was started.
+  int short_cycle_count_ = 0;           // The last cycles that began without a sufficient proof.
   Instant test_time_ = Instant::min();  // When the last test began.
   std::optional<Rate> test_proof_;      // While offer_ tests a higher limit.
 };

@@ -1,7 +1,5 @@
 #include "capacity/media/limit_correction.h"
 
-#include <utility>
-
 #include "capacity/link_rates.h"
 #include "capacity/media/batch_cycle.h"
 #include "capacity/media/starvation.h"
@@ -9,8 +7,6 @@
 namespace wavelength {
 namespace {
 
-// With such a queue at each end of a slot, the link has not been idle in between.
-constexpr Duration kMinBusyQueueDelay = kSlotTime / 2;
 // A counting error of 10 ms is under 2% of this time, which fits P3's 2 s after a measurement.
 constexpr Duration kMinBusyTime = 600ms;
 // Older slots then lose half of their weight, so that a small further drop shows too.
@@ -24,17 +20,11 @@ constexpr double kMinCorrectedFraction = 0.94;
 
 std::optional<Rate> LimitCorrection::AddSlot(const LinkSlot& slot, const SlotHistory& history,
                                              Rate limit) {
-  const bool has_queue = slot.queue_delay.value_or(0us) >= kMinBusyQueueDelay &&
-                         ClassifyStarvation(slot.stolen_fraction) == StarvationLevel::kNone;
-  // A growing queue leaves single slots without a timestamp.
-  const bool is_unsampled = !slot.queue_delay && last_slot_.queue_delay && queued_slot_count_ > 0;
-  queued_slot_count_ = has_queue || is_unsampled ? queued_slot_count_ + 1 : 0;
-  // A timestamp is older than the count of its slot, so only the next one shows that the link was
-  // busy until the end of that slot.
-  const LinkSlot busy_slot = std::exchange(last_slot_, slot);
-  if (queued_slot_count_ < 3) return std::nullopt;
-  busy_size_ += busy_slot.delivered;
-  busy_time_ += busy_slot.duration;
+  if (ClassifyStarvation(slot.stolen_fraction) != StarvationLevel::kNone) busy_slots_ = {};
+  const std::optional<LinkSlot> busy_slot = busy_slots_.AddSlot(slot);
+  if (!busy_slot) return std::nullopt;
+  busy_size_ += busy_slot->delivered;
+  busy_time_ += busy_slot->duration;
   if (busy_time_ > kMaxBusyTime) {
     busy_size_ = busy_size_ / 2;
     busy_time_ /= 2;

@@ -2,7 +2,7 @@
 
 #include <optional>
 
-#include "capacity/media/slot_history.h"
+#include "capacity/media/busy_slot_filter.h"
 
 namespace wavelength {
 
@@ -15,8 +15,7 @@ class LimitCorrection {
   std::optional<Rate> AddSlot(const LinkSlot& slot, const SlotHistory& history, Rate limit);
 
  private:
-  int queued_slot_count_ = 0;  // In a row, up to last_slot_.
-  LinkSlot last_slot_;
+  BusySlotFilter busy_slots_;
   Bytes busy_size_;
   Duration busy_time_{};
 };

@@ -7,7 +7,8 @@ namespace wavelength {
 
 Duration SimulatedLink::TransmitBytes(Bytes size, Duration now, TrafficKind kind) {
   DeliverUntil(now);
-  idle_time_ = std::max(idle_time_, now) + size / goodput_;
+  idle_time_ = std::max(idle_time_, now);
+  idle_time_ += bucket.ConsumeTokens(size / goodput_, idle_time_);
   if (size > 0_B) queue_.push_back({idle_time_, size, kind});
   return idle_time_;
 }

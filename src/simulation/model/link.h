@@ -4,6 +4,7 @@
 #include <deque>
 
 #include "node/core/capacity/capacity_effects.h"
+#include "simulation/model/token_bucket.h"
 
 namespace wavelength {
 
@@ -27,6 +28,7 @@ class SimulatedLink {
 
   // The sender's CPU time limits `goodput`, so its backlog delays no timestamp.
   bool is_sender_limited = false;
+  TokenBucket bucket;
 
  private:
   struct Transfer {

@@ -23,6 +23,8 @@ struct ModelOptions {
   Duration node_answer_delay{};        // Of each message from a relay or origin to a controller.
   // A drop of an origin's egress stands for a lack of CPU time, which its probes cannot attribute.
   bool are_origin_drops_cpu_limits = false;
+  // The TokenBucket of each link that a set_capacity fault has changed.
+  Duration shaper_bucket_size{};
   bool has_ledger_worker = true;  // As in a server; it also enables the fast admission path.
   // The shares of set-top viewers that call only controllers, as clients of 0.3.0 do, and of those
   // that learn their relays only from their first call.

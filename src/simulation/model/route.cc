@@ -48,9 +48,8 @@ Duration TransmitOnLinks(const Route& route, Bytes size, Duration now, TrafficKi
   const Duration departure_time = now + route.links.front()->GetBacklogDelay(now);
   Interval passage{now, now};
   for (SimulatedLink* link : route.links) {
-    const Duration time = link->TransmitBytes(size, now, kind);
-    passage = {std::max(passage.start_time, time - size / link->goodput()),
-               std::max(passage.end_time, time)};
+    passage.start_time = std::max(passage.start_time, now + link->GetBacklogDelay(now));
+    passage.end_time = std::max(passage.end_time, link->TransmitBytes(size, now, kind));
   }
   if (meter == nullptr) return passage.end_time;
   if (!route.shared_links.empty()) {

@@ -9,7 +9,8 @@ SimulatedSharedLink::Interval SimulatedSharedLink::TransmitBytes(Bytes size, Dur
                                                                  Duration now) {
   while (!busy_intervals_.empty() && busy_intervals_.begin()->second < now)
     busy_intervals_.erase(busy_intervals_.begin());
-  return ReserveTime(size / goodput_, arrival_time);
+  const Duration start_time = arrival_time + GetBacklogDelay(arrival_time);
+  return ReserveTime(bucket.ConsumeTokens(size / goodput_, start_time), arrival_time);
 }
 
 SimulatedSharedLink::Interval SimulatedSharedLink::ReserveTime(Duration duration,

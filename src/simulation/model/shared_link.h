@@ -3,6 +3,7 @@
 #include <map>
 
 #include "simulation/model/path_meter.h"
+#include "simulation/model/token_bucket.h"
 
 namespace wavelength {
 
@@ -27,6 +28,8 @@ class SimulatedSharedLink {
   // Messages keep their arrival times. So the queued bytes take their time at the new rate, but
   // pass no sooner than before. The meters follow a lower rate.
   void SetGoodput(Rate rate, Duration now);
+
+  TokenBucket bucket;
 
  private:
   Interval ReserveTime(Duration duration, Duration min_start_time);

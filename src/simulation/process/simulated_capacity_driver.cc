@@ -3,6 +3,13 @@
 #include "simulation/process/data_node_process.h"
 
 namespace wavelength {
+namespace {
+
+// Padding beyond a shaper's queue waits in its socket, which then takes no more. A first-in,
+// first-out model of all of it would delay media without a bound.
+constexpr Duration kMaxPaddedBacklog = 3 * kShaperQueueDelay;
+
+}  // namespace
 
 SimulatedCapacityDriver::SimulatedCapacityDriver(SimulatedWorld& world, SimulatedHost& host,
                                                  const pb::NodeHello& hello, NodePacing pacing,
@@ -81,7 +88,7 @@ void SimulatedCapacityDriver::SendPathPadding(const std::string& name, Bytes siz
     min_delay = std::min(min_delay, routes.emplace_back(&GetRoute(*relay))->GetBacklogDelay(time));
   }
   std::erase_if(routes, [&](const Route* route) {
-    return route->GetBacklogDelay(time) > min_delay + kSlotTime;
+    return route->GetBacklogDelay(time) > std::min(min_delay + kSlotTime, kMaxPaddedBacklog);
   });
   for (const Route* route : routes) route->TransmitPadding(size / routes.size(), time);
 }

@@ -12,6 +12,8 @@ constexpr Duration kDemandInterval = 50ms;
 // The limit of a link without a known bottleneck, as a multiple of what its nodes can carry. It
 // exceeds 1, so that the nodes' own limits and floors always apply first.
 constexpr int kUnknownLimitFactor = 2;
+// All links and shards drain in the same cycle, several times in a QueueDelayFilter's window.
+constexpr int kDrainCycleInterval = 8;
 
 }  // namespace
 
@@ -161,8 +163,9 @@ void SharedLinkMonitor::RunTimers() {
   const int64_t cycle = (context_.ledger_time() - cycle_offset_) / kBatchCycle;
   if (std::exchange(cycle_, cycle) != cycle) {
     if (UpdatePassiveNodes()) CreateLinks();
+    const bool is_drain_cycle = cycle % kDrainCycleInterval == 0;
     for (size_t index = 0; index < links_->link_count(); ++index) {
-      if (IsActive(index)) links_->GetEstimator(index).StartCycle(context_.now);
+      if (IsActive(index)) links_->GetEstimator(index).StartCycle(context_.now, is_drain_cycle);
     }
     SpreadBatches();
   }
