@@ -56,14 +56,29 @@ TrafficMeter::Flow::~Flow() {
 TrafficMeter::Reading TrafficMeter::Read() {
   const std::scoped_lock lock(mutex_);
   const Instant now = ReadClock();
+  if (direction_ == LinkDirection::kIngress) MarkReadableFlows();
   for (Flow* flow : flows_) {
-    if (!flow->MayHaveDelivered(now)) continue;
-    flow->write_time_ = Flow::kNoWrite;
-    flow->UpdateDelivered();
+    if (flow->MayHaveDelivered(now)) flow->UpdateDelivered();
   }
   unread_size_ = 0_B;
   return {delivered_, delivered_by_region_, lossy_size_, FromSeconds(mean_round_trip_s_),
           FromSeconds(last_round_trip_s_)};
+}
+
+// Bytes count on arrival, even if their reader is late. One poll finds them on all idle flows.
+void TrafficMeter::MarkReadableFlows() {
+  idle_descriptors_.clear();
+  bool has_idle_flow = false;
+  for (const Flow* flow : flows_) {
+    const bool is_idle = !flow->MayHaveDelivered({});
+    idle_descriptors_.push_back({.fd = is_idle ? flow->descriptor_ : -1, .events = POLLIN});
+    has_idle_flow |= is_idle;
+  }
+  if (!has_idle_flow) return;
+  const bool has_failed = ::poll(idle_descriptors_.data(), idle_descriptors_.size(), 0) < 0;
+  for (Flow* flow : flows_) {
+    if (has_failed || idle_descriptors_[flow->index_].revents != 0) flow->MarkRead();
+  }
 }
 
 void TrafficMeter::AddRoundTrip(Duration round_trip, Bytes size) {
@@ -73,20 +88,24 @@ void TrafficMeter::AddRoundTrip(Duration round_trip, Bytes size) {
                                  std::min(size / kRoundTripAveragingSize, 1.0));
 }
 
-// No byte is acknowledged sooner than a round trip after its write.
 bool TrafficMeter::Flow::MayHaveDelivered(Instant now) const {
-  return meter_.direction_ == LinkDirection::kIngress || statistics_.has_outstanding_data ||
-         write_time_.load(std::memory_order_relaxed) <=
-             now + kMaxWriteTime - statistics_.min_round_trip;
+  if (meter_.direction_ == LinkDirection::kIngress) return !is_skippable_ || has_read_ || has_gap_;
+  // No byte is acknowledged sooner than a round trip after its write.
+  return statistics_.has_outstanding_data || write_time_.load(std::memory_order_relaxed) <=
+                                                 now + kMaxWriteTime - statistics_.min_round_trip;
 }
 
 void TrafficMeter::Flow::UpdateDelivered() {
+  write_time_ = kNoWrite;
+  has_read_.store(false, std::memory_order_relaxed);
   const TcpStatistics former = std::exchange(statistics_, ReadTcpStatistics(descriptor_));
   const Bytes delivered = meter_.direction_ == LinkDirection::kEgress ? statistics_.acknowledged
                                                                       : EstimateReceived(former);
   const Bytes size = delivered - std::exchange(delivered_, delivered);
   AddDelivered(size);
-  if (HasLoss(former, statistics_, meter_.direction_)) meter_.lossy_size_ += std::max(size, 0_B);
+  const bool has_loss = HasLoss(former, statistics_, meter_.direction_);
+  if (has_loss) meter_.lossy_size_ += std::max(size, 0_B);
+  has_gap_ = has_loss || delivered > statistics_.received;
   if (meter_.direction_ == LinkDirection::kEgress) {
     if (size > 0_B) meter_.AddRoundTrip(statistics_.min_round_trip, size);
     // Otherwise many small writes read as a capacity drop; see journal/mass-seek.md.

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <poll.h>
+
 #include <atomic>
 #include <map>
 #include <mutex>
@@ -29,6 +31,11 @@ class TrafficMeter {
         write_time_.store(ReadClock(), std::memory_order_relaxed);
     }
 
+    // Ingress only: lets the meter skip the connection while it is idle. The owner must then call
+    // MarkRead after each read, and must not raise SO_RCVLOWAT.
+    void EnableIdleSkipping() { is_skippable_ = true; }
+    void MarkRead() { has_read_.store(true, std::memory_order_relaxed); }
+
    private:
     friend class TrafficMeter;
 
@@ -43,9 +50,12 @@ class TrafficMeter {
     TrafficMeter& meter_;
     const int descriptor_;
     std::atomic<Instant> write_time_ = kNoWrite;  // Of the first write since the last update.
+    std::atomic<bool> is_skippable_ = false;
+    std::atomic<bool> has_read_ = false;  // Since the last update.
     // Guarded by the meter's mutex.
     size_t index_ = 0;
     TcpStatistics statistics_;
+    bool has_gap_ = false;  // Segments behind a lost one do not make the socket readable.
     Bytes delivered_;
     Bytes* region_delivered_ = nullptr;
   };
@@ -65,11 +75,14 @@ class TrafficMeter {
   Reading Read();
 
  private:
-  void AddRoundTrip(Duration round_trip, Bytes size);  // Requires the lock of mutex_.
+  // These require the lock of mutex_.
+  void AddRoundTrip(Duration round_trip, Bytes size);
+  void MarkReadableFlows();
 
   const LinkDirection direction_;
   std::mutex mutex_;
   std::vector<Flow*> flows_;
+  std::vector<pollfd> idle_descriptors_;  // Ingress only. By flow, and negative for an active one.
   Bytes delivered_;
   Bytes lossy_size_;
   double mean_round_trip_s_ = 0;

@@ -18,6 +18,7 @@ OriginConnection::OriginConnection(std::string origin, DataNode& node, const Poo
 void OriginConnection::AttachSocket(StreamSocket socket) {
   socket_ = std::move(socket);
   flow_.emplace(meter_, socket_.descriptor());
+  flow_->EnableIdleSkipping();
 }
 
 void OriginConnection::Close() {
@@ -49,6 +50,7 @@ bool OriginConnection::ReceiveReplies(Instant now) {
                       sizeof(next_reply_) - next_reply_size_});
     const size_t capacity = remaining_payload_size_.count() + iovecs.back().iov_len;
     const IoResult result = socket_.ReadVector({iovecs.data(), iovecs.size()});
+    if (flow_) flow_->MarkRead();
     if (result.status != IoStatus::kOk) return !IsConnectionLost(result.status);
     activity_reporter_.ReportActivity(now);
     if (!ConsumeReceivedBytes(Bytes(static_cast<int64_t>(result.size)), now)) return false;

@@ -39,6 +39,8 @@ PaddingSocket::PaddingSocket(const Executor& executor, StreamSocket socket, Traf
       flow_(meter, descriptor(), region),
       bbr_restarter_(descriptor()) {
   EnableTcpKeepalive(descriptor());
+  // See SetReceiveThreshold.
+  if (socket_.stream().is_encrypted()) flow_.EnableIdleSkipping();
 }
 
 Task<Status> PaddingSocket::SendPreamble(std::string preamble) {
@@ -75,6 +77,7 @@ Task<Status> PaddingSocket::SendPadding(Bytes& remaining) {
 Task<Status> PaddingSocket::DiscardPadding(Bytes& remaining) {
   while (remaining > 0_B) {
     const IoResult result = DiscardSome(std::min(remaining, kMaxPaddingRequest));
+    flow_.MarkRead();
     remaining -= 1_B * result.size;
     if (result.status == IoStatus::kOk) continue;
     SetReceiveThreshold(std::min(remaining, kReceiveBatchSize));
