@@ -12,6 +12,7 @@ endforeach()
 
 # The allocator of a controller.
 if(NOT CMAKE_CXX_FLAGS MATCHES "-fsanitize")
+  target_link_libraries(audit_archive_benchmark PRIVATE PkgConfig::tcmalloc)
   target_link_libraries(leader_benchmark PRIVATE PkgConfig::tcmalloc)
 endif()
 

@@ -7,6 +7,7 @@
 #include "catalog/checksum.h"
 #include "catalog/title_generator.h"
 #include "controller/driver/audit/audit_segment.h"
+#include "controller/driver/audit/compact/batch_codec.h"
 #include "controller/driver/audit/event_formatter.h"
 #include "media/media_source.h"
 #include "protocol/json_text.h"
@@ -192,6 +193,21 @@ bool FuzzAuditIndex(std::string_view input) {
 SeedInputs MakeAuditIndexSeeds() { return {ReadSealedSegmentFile(".index")}; }
 
 const FuzzRegistration kAuditIndex("audit_index", {FuzzAuditIndex, MakeAuditIndexSeeds});
+
+// `input` is a batch to compact, or else a model followed by 16 bytes of code.
+bool FuzzAuditCodec(std::string_view input) {
+  const google::protobuf::LogSilencer silencer;
+  if (pb::LogBatch batch; batch.ParseFromString(std::string(input))) {
+    return BuildCompactSegment({batch.SerializeAsString()}).has_value();
+  }
+  const size_t model_size = std::max<size_t>(input.size(), 16) - 16;
+  const Result<ColumnModel> model = ColumnModel::Parse(input.substr(0, model_size));
+  return model && DecodeBatches(*model, input.substr(model_size), 1, 1000);
+}
+
+SeedInputs MakeAuditCodecSeeds() { return {MakeAuditBatch().SerializeAsString()}; }
+
+const FuzzRegistration kAuditCodec("audit_codec", {FuzzAuditCodec, MakeAuditCodecSeeds});
 
 }  // namespace
 }  // namespace wavelength

@@ -282,6 +282,144 @@ TEST_F(AuditArchiveTest, KeepsTheArchiveOfAReplacedLog) {
   EXPECT_EQ(ListSequences(old), ExpandRange({1, 20}));
 }
 
+class CompactArchiveTest : public AuditArchiveTest {
+ protected:
+  // Returns the number of segments.
+  static int CompactSegments(AuditArchive& archive) {
+    int count = 0;
+    for (; const auto segment = archive.SelectSegmentToCompact({}); ++count) {
+      archive.FinishCompaction(*segment, segment->BuildCompactFile()).value();
+    }
+    return count;
+  }
+
+  // Writes batches 1 to 99 into plain files, and the first segment into a compact file as well.
+  void WriteBothFiles() const {
+    AuditArchive archive = OpenArchive();
+    AppendBatches(archive, {1, 100});
+    const std::string contents = archive.SelectSegmentToCompact({})->BuildCompactFile().value();
+    WriteFileAtomically(compact_file, contents).value();
+  }
+
+  const std::filesystem::path compact_file = directory / "00000000000000000001.compact";
+};
+
+TEST_F(CompactArchiveTest, AnswersQueriesAsThePlainFilesDid) {
+  AuditArchive archive(directory, {.max_size = 256_KiB});
+  AppendBatches(archive, {1, 800});
+  const auto run_queries = [](const AuditArchive& queried) {
+    std::vector<std::vector<uint64_t>> results;
+    for (const AuditKey key : {kEveryBatchKey, kAnyEventKey, MakeViewerKey("viewer-7"),
+                               MakeStreamKey(3), MakeStreamKey(99), MakeTypeKey("stream")}) {
+      for (const bool is_newest_first : {false, true}) {
+        results.push_back(ListSequences(queried, {key, {}, 0s, Duration::max(), is_newest_first}));
+        results.push_back(ListSequences(
+            queried, {key, {33, 700}, kLogStartTime + 9s, kLogStartTime + 555s, is_newest_first}));
+      }
+    }
+    return results;
+  };
+  const auto expected = run_queries(archive);
+  EXPECT_GT(CompactSegments(archive), 2);
+  EXPECT_FALSE(std::filesystem::exists(first_file));
+  EXPECT_EQ(run_queries(archive), expected);
+  AuditArchive reopened(directory, {.max_size = 256_KiB});
+  EXPECT_EQ(CompactSegments(reopened), 0);
+  AppendBatches(reopened, {1, 800});  // As a replay does.
+  EXPECT_EQ(run_queries(reopened), expected);
+}
+
+TEST_F(CompactArchiveTest, QueryContinuesAcrossACompaction) {
+  AuditArchive archive = OpenArchive();
+  AppendBatches(archive, {1, 200});
+  std::vector<uint64_t> sequences;
+  const auto visit = [&](const pb::LogBatch& batch) {
+    CompactSegments(archive);
+    sequences.push_back(batch.sequence());
+    return true;
+  };
+  archive.VisitBatches({}, visit).value();
+  EXPECT_EQ(sequences, ExpandRange({1, 200}));
+}
+
+TEST_F(CompactArchiveTest, RestartFinishesAnInterruptedCompaction) {
+  WriteBothFiles();
+  const std::filesystem::path temporary_file = compact_file.string() + ".tmp-abcdef";
+  WriteFileAtomically(temporary_file, "WLAUDIT2").value();
+  std::filesystem::remove(std::filesystem::path(first_file).replace_extension(".index"));
+  EXPECT_EQ(ListSequences(OpenArchive()), ExpandRange({1, 100}));
+  EXPECT_FALSE(std::filesystem::exists(first_file));
+  EXPECT_FALSE(std::filesystem::exists(temporary_file));
+}
+
+TEST_F(CompactArchiveTest, RestartKeepsThePlainFileBesideADamagedCompactOne) {
+  WriteBothFiles();
+  std::fstream(compact_file).seekp(300).write("damage", 6);
+  AuditArchive archive = OpenArchive();
+  EXPECT_TRUE(std::filesystem::exists(first_file));
+  CompactSegments(archive);
+  EXPECT_EQ(ListSequences(OpenArchive()), ExpandRange({1, 100}));
+}
+
+TEST_F(CompactArchiveTest, DamagedPlainFileIsReportedAndKept) {
+  AuditArchive archive = OpenArchive();
+  AppendBatches(archive, {1, 100});
+  std::fstream(first_file).seekp(300).write("damage", 6);
+  const auto segment = archive.SelectSegmentToCompact({});
+  EXPECT_THAT(archive.FinishCompaction(*segment, segment->BuildCompactFile()).error().message,
+              testing::HasSubstr(first_file.filename().string()));
+  EXPECT_TRUE(std::filesystem::exists(first_file));
+  EXPECT_NE(archive.SelectSegmentToCompact({}), segment);
+  EXPECT_EQ(archive.SelectSegmentToCompact(Instant() + 1h), segment);
+}
+
+TEST_F(CompactArchiveTest, DamageOfAnyByteIsAGapOrAnErrorOrHarmless) {
+  AuditArchive writer = OpenArchive();
+  AppendBatches(writer, {1, 60});
+  ASSERT_EQ(CompactSegments(writer), 1);
+  const std::string contents = ReadFile(compact_file).value();
+  for (size_t offset = 0; offset < contents.size(); ++offset) {
+    std::string damaged = contents;
+    damaged[offset] ^= 1;
+    WriteFileAtomically(compact_file, damaged, {.sync = false}).value();
+    const AuditArchive archive = OpenArchive();
+    if (!archive.ListGaps({1, 60}).empty()) continue;
+    std::string visited;
+    const Status status = archive.VisitBatches({MakeViewerKey("viewer-7")}, [&](const auto& batch) {
+      visited += batch.SerializeAsString();
+      return true;
+    });
+    if (status) {
+      ASSERT_EQ(visited,
+                MakeAuditBatch(7).SerializeAsString() + MakeAuditBatch(57).SerializeAsString());
+    } else {
+      ASSERT_THAT(status.error().message, testing::HasSubstr(compact_file.filename().string()));
+    }
+  }
+}
+
+TEST_F(CompactArchiveTest, CompactionOfAReplacedLogIsDiscarded) {
+  AuditArchive archive = OpenArchive();
+  archive.SetLogId("0000000000000001").value();
+  AppendBatches(archive, {1, 100});
+  const auto segment = archive.SelectSegmentToCompact({});
+  const Result<std::string> contents = segment->BuildCompactFile();
+  archive.SetLogId("0000000000000002").value();
+  AppendBatches(archive, {1, 5});
+  archive.FinishCompaction(*segment, contents).value();
+  EXPECT_EQ(ListSequences(OpenArchive()), ExpandRange({1, 5}));
+}
+
+TEST_F(CompactArchiveTest, RetentionCountsAndDeletesCompactFiles) {
+  AuditArchive archive = OpenArchive();
+  AppendBatches(archive, {1, 500});
+  CompactSegments(archive);
+  archive.EnforceRetention(kLogStartTime, 0s).value();
+  EXPECT_EQ(archive.GetFirstRetainedSequence(), 1);
+  archive.EnforceRetention(kLogStartTime + 1000 * 24h, 1000 * 24h).value();
+  EXPECT_FALSE(std::filesystem::exists(compact_file));
+}
+
 TEST_F(AuditArchiveTest, EventsHaveThePreviousReservation) {
   AuditArchive archive = OpenArchive();
   AppendBatches(archive, {1, 100});

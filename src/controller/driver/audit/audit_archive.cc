@@ -1,9 +1,9 @@
 #include "controller/driver/audit/audit_archive.h"
 
-#include <fcntl.h>
 #include <spdlog/spdlog.h>
 
 #include <ranges>
+#include <set>
 
 #include "base/file.h"
 #include "base/number_text.h"
@@ -17,6 +17,7 @@ constexpr Duration kMaxSegmentDuration = 1h;
 constexpr int kMinSegmentCount = 8;
 // An open segment's index is in memory. This keeps it under 2 MiB.
 constexpr uint64_t kMaxIndexEntryCount = 120'000;
+constexpr Duration kCompactionRetryInterval = 10min;
 constexpr const char* kFirstSequenceFileName = "first-sequence";
 constexpr const char* kLogIdFileName = "log-id";
 
@@ -24,26 +25,6 @@ constexpr const char* kLogIdFileName = "log-id";
 bool HaveSameHeader(const pb::LogBatch& first, const pb::LogBatch& second) {
   return first.epoch() == second.epoch() && first.unix_time_us() == second.unix_time_us() &&
          first.ledger_time_us() == second.ledger_time_us();
-}
-
-// Returns false once `visit` does.
-Result<bool> VisitSegment(const AuditSegment& segment, const BatchQuery& query,
-                          const std::function<bool(const pb::LogBatch&)>& visit) {
-  WL_ASSIGN_OR_RETURN(auto entries, segment.FindEntries(query.key));
-  if (entries.empty()) return true;
-  if (query.is_newest_first) std::ranges::reverse(entries);
-  WL_ASSIGN_OR_RETURN(const FileDescriptor file, OpenFile(segment.data_path(), O_RDONLY));
-  const uint64_t begin_sequence = segment.summary().begin_sequence;
-  for (const AuditSegment::IndexEntry& entry : entries) {
-    const uint64_t sequence = begin_sequence + entry.batch_index;
-    if (sequence < query.sequences.begin || sequence >= query.sequences.end) continue;
-    if (entry.unix_seconds < query.since / 1s || entry.unix_seconds > query.until / 1s) continue;
-    Bytes offset(entry.offset);
-    WL_ASSIGN_OR_RETURN(const pb::LogBatch batch, AuditSegment::ReadBatch(file, offset));
-    const Duration time(batch.unix_time_us());
-    if (time >= query.since && time <= query.until && !visit(batch)) return false;
-  }
-  return true;
 }
 
 }  // namespace
@@ -57,13 +38,19 @@ AuditArchive::AuditArchive(std::filesystem::path directory, const AuditConfig& c
       text && ParseHexWord(*text)) {
     log_id_ = *text;
   }
-  std::error_code error;
-  for (const auto& file : std::filesystem::directory_iterator(directory_, error)) {
-    if (file.path().extension() != ".log") continue;
-    if (const auto segment = AuditSegment::Open(file.path())) {
+  const auto paths = ListDirectory(directory_);
+  if (!paths) return;
+  std::set<std::filesystem::path> opened_stems;
+  for (const std::filesystem::path& path : *paths) {
+    // A crash within WriteFileAtomically has left it.
+    if (path.extension().string().starts_with(".tmp-")) std::ignore = RemoveRecursively(path);
+    const bool has_batches = path.extension() == AuditSegment::kPlainExtension ||
+                             path.extension() == AuditSegment::kCompactExtension;
+    if (!has_batches || !opened_stems.insert(path.stem()).second) continue;
+    if (const auto segment = AuditSegment::Open(path)) {
       segments_[(*segment)->summary().begin_sequence] = *segment;
     } else {
-      spdlog::warn("Skipping {}: {}", file.path().string(), segment.error().message);
+      spdlog::warn("Skipping {}: {}", path.string(), segment.error().message);
     }
   }
 }
@@ -89,7 +76,8 @@ Status AuditArchive::Append(const pb::LogBatch& batch) {
     AuditSegment& segment = *std::prev(next)->second;
     const AuditSegment::Summary summary = segment.summary();
     if (batch.sequence() < summary.end_sequence) {
-      WL_ASSIGN_OR_RETURN(const pb::LogBatch archived, segment.FindBatch(batch.sequence()));
+      WL_ASSIGN_OR_RETURN(const pb::LogBatch archived,
+                          segment.FindBatch(batch.sequence(), table_cache_));
       if (HaveSameHeader(batch, archived)) return {};
       WL_RETURN_IF_ERROR(StartNewHistory(Duration(batch.unix_time_us())));
       return Append(batch);
@@ -152,11 +140,30 @@ Status AuditArchive::UpgradeNextIndex() {
   for (auto entry = segments_.lower_bound(next_upgrade_sequence_); entry != segments_.end();
        ++entry) {
     next_upgrade_sequence_ = entry->first + 1;
-    if (entry->second->summary().ledger_time != AuditSegment::kUnknownTime) continue;
+    if (entry->second->summary().ledger_time != SegmentSummary::kUnknownTime) continue;
     WL_RETURN_IF_ERROR(entry->second->FindEntries(kAnyEventKey));
     break;
   }
   return {};
+}
+
+std::shared_ptr<const AuditSegment> AuditArchive::SelectSegmentToCompact(Instant now) {
+  std::erase_if(compaction_times_,
+                [&](const auto& entry) { return now - entry.second >= kCompactionRetryInterval; });
+  for (const auto& [begin, segment] : segments_) {
+    if (segment->is_compact() || !segment->is_sealed()) continue;
+    if (compaction_times_.try_emplace(begin, now).second) return segment;
+  }
+  return nullptr;
+}
+
+Status AuditArchive::FinishCompaction(const AuditSegment& segment,
+                                      const Result<std::string>& contents) {
+  const auto entry = segments_.find(segment.summary().begin_sequence);
+  if (entry == segments_.end() || entry->second.get() != &segment) return {};
+  const Status status = contents ? entry->second->ReplacePlainFiles(*contents) : contents.error();
+  if (status) return {};
+  return status.error().WithContext(fmt::format("compacting {}", segment.GetFileName().string()));
 }
 
 std::optional<Duration> AuditArchive::FindShortenedRetention(Duration unix_time) const {
@@ -185,13 +192,12 @@ std::vector<SequenceRange> AuditArchive::ListGaps(SequenceRange range) const {
   return gaps;
 }
 
-Status AuditArchive::VisitBatches(const BatchQuery& query,
-                                  const std::function<bool(const pb::LogBatch&)>& visit) const {
+Status AuditArchive::VisitBatches(const BatchQuery& query, const BatchVisitor& visit) const {
   for (const auto& segment : SelectSegments(query)) {
-    const Result<bool> continues = VisitSegment(*segment, query, visit);
+    const Result<bool> continues = segment->VisitBatches(query, table_cache_, visit);
     if (!continues && segment->is_removed()) continue;
     if (!continues) {
-      Error error = continues.error().WithContext(segment->data_path().filename().string());
+      Error error = continues.error().WithContext(segment->GetFileName().string());
       if (error.code == ErrorCode::kNotFound) error.code = ErrorCode::kDataLoss;
       return error;
     }

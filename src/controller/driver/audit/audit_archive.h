@@ -10,22 +10,6 @@
 
 namespace wavelength {
 
-// The sequence numbers in [begin, end).
-struct SequenceRange {
-  uint64_t begin = 0;
-  uint64_t end = UINT64_MAX;
-
-  bool operator==(const SequenceRange&) const = default;
-};
-
-struct BatchQuery {
-  AuditKey key = kEveryBatchKey;
-  SequenceRange sequences;
-  Duration since = Duration::zero();  // Inclusive Unix times.
-  Duration until = Duration::max();
-  bool is_newest_first = false;
-};
-
 // The batches of one shard's log on a controller's disk. It may have gaps. One thread may call the
 // mutating methods while any others call the const ones.
 class AuditArchive {
@@ -47,6 +31,11 @@ class AuditArchive {
   Status SetFirstRetainedSequence(uint64_t sequence);
   // Rebuilds the next index of format version 1, if there is one.
   Status UpgradeNextIndex();
+  // The oldest sealed segment that is not compact, or null. It returns none twice in 10 minutes.
+  std::shared_ptr<const AuditSegment> SelectSegmentToCompact(Instant now);
+  // `contents` is the result of segment.BuildCompactFile(), which any thread may call. Does nothing
+  // if the segment has left the archive since.
+  Status FinishCompaction(const AuditSegment& segment, const Result<std::string>& contents);
   // EnforceRetention has deleted the earlier batches, possibly before a restart.
   uint64_t GetFirstRetainedSequence() const { return first_retained_sequence_; }
 
@@ -57,8 +46,7 @@ class AuditArchive {
   std::vector<SequenceRange> ListGaps(SequenceRange range) const;
 
   // Calls `visit` for each matching batch until it returns false.
-  Status VisitBatches(const BatchQuery& query,
-                      const std::function<bool(const pb::LogBatch&)>& visit) const;
+  Status VisitBatches(const BatchQuery& query, const BatchVisitor& visit) const;
 
  private:
   Bytes GetMaxSegmentSize() const;
@@ -72,6 +60,8 @@ class AuditArchive {
   std::string log_id_;
   bool is_log_id_saved_ = true;
   uint64_t next_upgrade_sequence_ = 0;
+  std::map<uint64_t, Instant> compaction_times_;  // Of recent attempts, by begin_sequence.
+  mutable CompactTableCache table_cache_;
   std::atomic<uint64_t> first_retained_sequence_ = 1;
   mutable std::mutex mutex_;  // The writing thread needs it only to modify segments_.
   std::map<uint64_t, std::shared_ptr<AuditSegment>> segments_;  // By begin_sequence.

@@ -44,7 +44,7 @@ Result<FileHeader> ReadHeader(const FileDescriptor& file) {
   FileHeader header;
   WL_RETURN_IF_ERROR(ReadExactly(file, 0_B, {reinterpret_cast<char*>(&header), sizeof header}));
   if (header.magic == kVersion1Magic) {
-    header.summary.ledger_time = AuditSegment::kUnknownTime;
+    header.summary.ledger_time = Summary::kUnknownTime;
   } else if (header.magic != kMagic || header.checksum != ComputeChecksum(header.summary)) {
     return MakeError(ErrorCode::kDataLoss, "the index has a damaged header");
   }

@@ -48,16 +48,32 @@ AuditKey MakeViewerKey(std::string_view viewer) {
 
 AuditKey MakeTypeKey(std::string_view type) { return MakeKey(MixBits(MakeViewerKey(type))); }
 
-std::vector<AuditKey> ListAuditKeys(const pb::LogBatch& batch) {
-  std::vector<AuditKey> keys{kEveryBatchKey};
-  for (const pb::LogRecord& record : batch.records()) {
+namespace {
+
+// Calls `is_match` for each key of `batch`, with duplicates, until it returns true.
+bool FindAuditKey(const pb::LogBatch& batch, auto is_match) {
+  const auto has_match = [&](const pb::LogRecord& record) {
     const EventSubject subject = GetEventSubject(record);
-    if (subject.type.empty()) continue;
-    keys.push_back(kAnyEventKey);
-    keys.push_back(MakeTypeKey(subject.type));
-    if (subject.stream_id != 0) keys.push_back(MakeStreamKey(subject.stream_id));
-    if (!subject.viewer.empty()) keys.push_back(MakeViewerKey(subject.viewer));
-  }
+    return !subject.type.empty() &&
+           (is_match(kAnyEventKey) || is_match(MakeTypeKey(subject.type)) ||
+            (subject.stream_id != 0 && is_match(MakeStreamKey(subject.stream_id))) ||
+            (!subject.viewer.empty() && is_match(MakeViewerKey(subject.viewer))));
+  };
+  return is_match(kEveryBatchKey) || std::ranges::any_of(batch.records(), has_match);
+}
+
+}  // namespace
+
+bool HasAuditKey(const pb::LogBatch& batch, AuditKey key) {
+  return FindAuditKey(batch, [key](AuditKey other) { return other == key; });
+}
+
+std::vector<AuditKey> ListAuditKeys(const pb::LogBatch& batch) {
+  std::vector<AuditKey> keys;
+  FindAuditKey(batch, [&](AuditKey key) {
+    keys.push_back(key);
+    return false;
+  });
   std::ranges::sort(keys);
   keys.erase(std::unique(keys.begin(), keys.end()), keys.end());
   return keys;

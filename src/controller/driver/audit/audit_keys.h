@@ -36,5 +36,6 @@ AuditKey MakeTypeKey(std::string_view type);
 
 // Without duplicates.
 std::vector<AuditKey> ListAuditKeys(const pb::LogBatch& batch);
+bool HasAuditKey(const pb::LogBatch& batch, AuditKey key);
 
 }  // namespace wavelength

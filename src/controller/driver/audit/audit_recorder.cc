@@ -1,6 +1,7 @@
 #include "controller/driver/audit/audit_recorder.h"
 
 #include <spdlog/spdlog.h>
+#include <sys/resource.h>
 
 #include <ranges>
 
@@ -15,6 +16,7 @@ constexpr Duration kFetchPollInterval = 20ms;
 // An operator may give a controller back a disk that has the lost batches.
 constexpr Duration kLostGapFetchInterval = 1min;
 constexpr Duration kWarningInterval = 1min;
+constexpr int kCompactionNiceValue = 10;
 
 template <typename T>
 bool IsReady(const std::future<T>& future) {
@@ -156,13 +158,30 @@ void AuditRecorder::Run(const std::stop_token& stop) {
       if (has_advanced) StartFetch();
       is_fetch_advancing_ = has_advanced && result.has_peer_reply && unfetched_batch_count_ > 0;
     }
+    if (IsReady(pending_compaction_)) AdvanceCompaction();
     if (ReadClock() < next_maintenance_time || state_.end_sequence == 0) continue;
     next_maintenance_time = ReadClock() + kMaintenanceInterval;
     CheckStatus(archive_.UpgradeNextIndex());
     CheckStatus(archive_.EnforceRetention(ReadUnixTime(), ledger_time_));
     StartFetch();
     StartTrim();
+    AdvanceCompaction();
   }
+}
+
+void AuditRecorder::AdvanceCompaction() {
+  if (IsReady(pending_compaction_)) {
+    CheckStatus(archive_.FinishCompaction(*compacting_segment_, pending_compaction_.get()));
+  }
+  if (pending_compaction_.valid()) return;
+  compacting_segment_ = archive_.SelectSegmentToCompact(ReadClock());
+  if (!compacting_segment_) return;
+  pending_compaction_ = std::async(std::launch::async, [segment = compacting_segment_] {
+    pthread_setname_np(pthread_self(), "audit-compact");
+    // On Linux this lowers only the calling thread, so that decisions precede it on a busy host.
+    setpriority(PRIO_PROCESS, 0, kCompactionNiceValue);
+    return segment->BuildCompactFile();
+  });
 }
 
 void AuditRecorder::WaitForLogId(const std::stop_token& stop) {

@@ -74,6 +74,8 @@ class AuditRecorder {
   // Both run in the background, so that an unreachable node does not delay recording.
   void StartFetch();
   void StartTrim();
+  // Finishes the compaction in the background if it is ready, and starts the next.
+  void AdvanceCompaction();
   void SyncArchive();
   bool CheckStatus(const Status& status);
   std::vector<SequenceRange> ListUnfetchedGaps(uint64_t sequence) const;  // Requires the mutex.
@@ -99,6 +101,8 @@ class AuditRecorder {
   Instant next_lost_gap_fetch_time_;
   std::future<FetchResult> pending_fetch_;
   std::future<Result<TrimOutcome>> pending_trim_;
+  std::shared_ptr<const AuditSegment> compacting_segment_;
+  std::future<Result<std::string>> pending_compaction_;
 
   // Only thread_ modifies these. The count omits lost batches, and is -1 until it is known.
   std::atomic<int64_t> unfetched_batch_count_ = -1;

@@ -45,6 +45,19 @@ std::string FormatDataFileName(uint64_t begin_sequence) {
   return fmt::format("{:020}.log", begin_sequence);
 }
 
+// Reads the serialized batch at `offset` of a data file, and advances `offset` past it.
+Result<std::string> ReadBatchData(const FileDescriptor& file, Bytes& offset) {
+  BatchHeader header;
+  WL_RETURN_IF_ERROR(ReadExactly(file, offset, {reinterpret_cast<char*>(&header), sizeof header}));
+  std::string data(std::min(header.size, kMaxBatchSize), '\0');
+  WL_RETURN_IF_ERROR(ReadExactly(file, offset + Bytes(sizeof header), data));
+  if (ComputeChecksum(data) != header.checksum) {
+    return MakeError(ErrorCode::kDataLoss, "the batch at offset {} is damaged", offset.count());
+  }
+  offset += 1_B * (sizeof header + data.size());
+  return data;
+}
+
 std::vector<AuditSegment::IndexEntry> SelectEntries(
     std::span<const AuditSegment::IndexEntry> entries, AuditKey key) {
   std::vector<AuditSegment::IndexEntry> selection;
@@ -55,8 +68,8 @@ std::vector<AuditSegment::IndexEntry> SelectEntries(
 
 }  // namespace
 
-Bytes AuditSegment::Summary::GetTotalSize() const {
-  return data_size + GetIndexFileSize(entry_count);
+Bytes SegmentSummary::GetTotalSize() const {
+  return data_size + (entry_count == 0 ? 0_B : GetIndexFileSize(entry_count));
 }
 
 Result<std::shared_ptr<AuditSegment>> AuditSegment::Create(const std::filesystem::path& directory,
@@ -73,22 +86,39 @@ Result<std::shared_ptr<AuditSegment>> AuditSegment::Create(const std::filesystem
   };
   const Status status = write_file();
   if (status) return segment;
-  segment->RemoveFiles();
+  segment->RemovePlainFiles();
   return status.error();
 }
 
-Result<std::shared_ptr<AuditSegment>> AuditSegment::Open(const std::filesystem::path& data_path) {
+Result<std::shared_ptr<AuditSegment>> AuditSegment::Open(const std::filesystem::path& path) {
   auto segment = std::make_shared<AuditSegment>();
-  segment->data_path_ = data_path;
-  if (segment->LoadSummary()) return segment;
-
-  WL_ASSIGN_OR_RETURN(segment->file_, OpenFile(data_path, O_RDWR));
-  WL_RETURN_IF_ERROR(CheckMagic(segment->file_));
-  segment->index_ = ScanBatches(segment->file_);
-  if (segment->index_.entries.empty()) {
-    return MakeError(ErrorCode::kDataLoss, "the file has no batch");
+  segment->data_path_ = std::filesystem::path(path).replace_extension(kPlainExtension);
+  const Status plain_status = segment->OpenPlainFile();
+  const bool has_plain_file = plain_status || plain_status.error().code != ErrorCode::kNotFound;
+  Result<CompactSegment> compact = CompactSegment::Open(segment->GetCompactPath());
+  if (compact &&
+      segment->data_path_.filename() != FormatDataFileName(compact->summary().begin_sequence)) {
+    compact = MakeError(ErrorCode::kDataLoss, "the file starts with batch {}",
+                        compact->summary().begin_sequence);
   }
+  if (!has_plain_file) {
+    if (!compact) return compact.error();
+  } else if (!compact || compact->summary().end_sequence < segment->summary().end_sequence ||
+             !compact->VerifyChecksum() || !SyncPath(path.parent_path())) {
+    WL_RETURN_IF_ERROR(plain_status);
+    return segment;
+  }
+  segment->UseCompactSegment(std::move(*compact));
   return segment;
+}
+
+Status AuditSegment::OpenPlainFile() {
+  if (LoadSummary()) return {};
+  WL_ASSIGN_OR_RETURN(file_, OpenFile(data_path_, O_RDWR));
+  WL_RETURN_IF_ERROR(CheckMagic(file_));
+  index_ = ScanBatches(file_);
+  if (!index_.entries.empty()) return {};
+  return MakeError(ErrorCode::kDataLoss, "the file has no batch");
 }
 
 AuditSegment::Index AuditSegment::ScanBatches(const FileDescriptor& file) {
@@ -142,9 +172,55 @@ Status AuditSegment::Seal() {
   return {};
 }
 
+Result<std::string> AuditSegment::BuildCompactFile() const {
+  const Summary plain = summary();
+  WL_ASSIGN_OR_RETURN(const FileDescriptor file, OpenFile(data_path_, O_RDONLY));
+  std::vector<std::string> batches;
+  for (Bytes offset = kMagicSize; batches.size() < plain.end_sequence - plain.begin_sequence;) {
+    WL_ASSIGN_OR_RETURN(std::string batch, ReadBatchData(file, offset));
+    batches.push_back(std::move(batch));
+  }
+  return BuildCompactSegment(std::move(batches));
+}
+
+Status AuditSegment::ReplacePlainFiles(std::string_view contents) {
+  WL_RETURN_IF_ERROR(WriteFileAtomically(GetCompactPath(), contents, {.mode = 0600}));
+  WL_ASSIGN_OR_RETURN(CompactSegment compact, CompactSegment::Open(GetCompactPath()));
+  WL_RETURN_IF_ERROR(compact.VerifyChecksum());
+  const Summary plain = summary();
+  if (compact.summary().begin_sequence != plain.begin_sequence ||
+      compact.summary().end_sequence != plain.end_sequence) {
+    return MakeError(ErrorCode::kDataLoss, "the file does not have batches {} to {}",
+                     plain.begin_sequence, plain.end_sequence - 1);
+  }
+  UseCompactSegment(std::move(compact));
+  return {};
+}
+
+void AuditSegment::UseCompactSegment(CompactSegment compact) {
+  const std::lock_guard rebuild_lock(rebuild_mutex_);
+  std::unique_lock lock(mutex_);
+  index_ = {.summary = compact.summary()};
+  file_.reset();
+  compact_ = std::make_shared<const CompactSegment>(std::move(compact));
+  lock.unlock();
+  RemovePlainFiles();
+}
+
+std::shared_ptr<const CompactSegment> AuditSegment::GetCompactSegment() const {
+  const std::lock_guard lock(mutex_);
+  return compact_;
+}
+
 void AuditSegment::RemoveFiles() {
   const std::lock_guard lock(rebuild_mutex_);
   is_removed_ = true;
+  RemovePlainFiles();
+  std::error_code error;
+  std::filesystem::remove(GetCompactPath(), error);
+}
+
+void AuditSegment::RemovePlainFiles() {
   RemoveIndex();
   std::error_code error;
   std::filesystem::remove(data_path_, error);
@@ -165,6 +241,28 @@ AuditSegment::Summary AuditSegment::summary() const {
   return index_.summary;
 }
 
+Result<bool> AuditSegment::VisitBatches(const BatchQuery& query, CompactTableCache& cache,
+                                        const BatchVisitor& visit) const {
+  if (const auto compact = GetCompactSegment()) return compact->VisitBatches(query, cache, visit);
+  auto entries = FindEntries(query.key);
+  const bool needs_file = entries && !entries->empty();
+  const auto file = needs_file ? OpenFile(data_path_, O_RDONLY) : FileDescriptor();
+  // A compaction may have replaced the files and the summary meanwhile.
+  if (const auto compact = GetCompactSegment()) return compact->VisitBatches(query, cache, visit);
+  if (!entries) return entries.error();
+  if (!file) return file.error();
+  if (query.is_newest_first) std::ranges::reverse(*entries);
+  const uint64_t begin_sequence = summary().begin_sequence;
+  for (const IndexEntry& entry : *entries) {
+    if (!query.sequences.Contains(begin_sequence + entry.batch_index)) continue;
+    if (entry.unix_seconds < query.since / 1s || entry.unix_seconds > query.until / 1s) continue;
+    Bytes offset(entry.offset);
+    WL_ASSIGN_OR_RETURN(const pb::LogBatch batch, ReadBatch(*file, offset));
+    if (query.MatchesTime(batch) && !visit(batch)) return false;
+  }
+  return true;
+}
+
 Result<std::vector<AuditSegment::IndexEntry>> AuditSegment::FindEntries(AuditKey key) const {
   if (const std::lock_guard lock(mutex_); file_) return SelectEntries(index_.entries, key);
   const auto entries = ReadEntries(key);
@@ -178,6 +276,7 @@ Result<std::vector<AuditSegment::IndexEntry>> AuditSegment::ReadEntries(AuditKey
 
 Result<std::vector<AuditSegment::IndexEntry>> AuditSegment::RebuildEntries(AuditKey key) const {
   const std::lock_guard rebuild_lock(rebuild_mutex_);
+  if (is_compact()) return MakeError(ErrorCode::kNotFound, "the segment has no plain file");
   auto entries = ReadEntries(key);  // Another thread may have rebuilt them.
   if (entries) return entries;
   WL_ASSIGN_OR_RETURN(const FileDescriptor file, OpenFile(data_path_, O_RDONLY));
@@ -194,7 +293,16 @@ Result<std::vector<AuditSegment::IndexEntry>> AuditSegment::RebuildEntries(Audit
   return SelectEntries(index.entries, key);
 }
 
-Result<pb::LogBatch> AuditSegment::FindBatch(uint64_t sequence) const {
+Result<pb::LogBatch> AuditSegment::FindBatch(uint64_t sequence, CompactTableCache& cache) const {
+  if (const auto compact = GetCompactSegment()) {
+    Result<pb::LogBatch> found = MakeError(ErrorCode::kDataLoss, "batch {} is missing", sequence);
+    const BatchQuery query{.sequences = {sequence, sequence + 1}, .since = Duration::min()};
+    WL_RETURN_IF_ERROR(compact->VisitBatches(query, cache, [&](const pb::LogBatch& batch) {
+      found = batch;
+      return false;
+    }));
+    return found;
+  }
   const uint64_t batch_index = sequence - summary().begin_sequence;
   Bytes offset;
   if (std::unique_lock lock(mutex_); file_) {
@@ -216,16 +324,19 @@ Result<pb::LogBatch> AuditSegment::FindBatch(uint64_t sequence) const {
 }
 
 Result<pb::LogBatch> AuditSegment::ReadBatch(const FileDescriptor& file, Bytes& offset) {
-  BatchHeader header;
-  WL_RETURN_IF_ERROR(ReadExactly(file, offset, {reinterpret_cast<char*>(&header), sizeof header}));
-  std::string data(std::min(header.size, kMaxBatchSize), '\0');
-  WL_RETURN_IF_ERROR(ReadExactly(file, offset + Bytes(sizeof header), data));
+  const Bytes batch_offset = offset;
+  WL_ASSIGN_OR_RETURN(const std::string data, ReadBatchData(file, offset));
   pb::LogBatch batch;
-  if (ComputeChecksum(data) != header.checksum || !batch.ParseFromString(data)) {
-    return MakeError(ErrorCode::kDataLoss, "the batch at offset {} is damaged", offset.count());
-  }
-  offset += 1_B * (sizeof header + data.size());
-  return batch;
+  if (batch.ParseFromString(data)) return batch;
+  return MakeError(ErrorCode::kDataLoss, "the batch at offset {} is damaged", batch_offset.count());
+}
+
+std::filesystem::path AuditSegment::GetFileName() const {
+  return (is_compact() ? GetCompactPath() : data_path_).filename();
+}
+
+std::filesystem::path AuditSegment::GetCompactPath() const {
+  return std::filesystem::path(data_path_).replace_extension(kCompactExtension);
 }
 
 std::filesystem::path AuditSegment::GetIndexPath() const {
@@ -236,7 +347,8 @@ Status AuditSegment::LoadSummary() {
   WL_ASSIGN_OR_RETURN(const Summary summary, ReadIndexSummary(GetIndexPath()));
   std::error_code error;
   if (data_path_.filename() != FormatDataFileName(summary.begin_sequence) ||
-      std::cmp_greater(summary.data_size.count(), std::filesystem::file_size(data_path_, error))) {
+      std::cmp_greater(summary.data_size.count(), std::filesystem::file_size(data_path_, error)) ||
+      error) {
     return MakeError(ErrorCode::kDataLoss, "the summary contradicts the data file");
   }
   index_.summary = summary;
@@ -251,12 +363,9 @@ void AuditSegment::Index::AddBatch(const pb::LogBatch& batch, Bytes end_offset) 
                        static_cast<uint32_t>(summary.data_size.count()),
                        static_cast<uint32_t>(time / 1s)});
   }
-  summary.end_sequence = batch.sequence() + 1;
-  summary.min_time = std::min(summary.min_time, time);
-  summary.max_time = std::max(summary.max_time, time);
+  summary.AddBatch(batch);
   summary.data_size = end_offset;
   summary.entry_count = entries.size();
-  summary.ledger_time = Duration(batch.ledger_time_us());
 }
 
 }  // namespace wavelength

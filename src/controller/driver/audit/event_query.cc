@@ -1,5 +1,7 @@
 #include "controller/driver/audit/event_query.h"
 
+#include <climits>
+
 namespace wavelength {
 namespace {
 
@@ -56,9 +58,17 @@ Result<boost::json::array> FindEvents(const AuditArchive& archive, const EventFo
     events.push_back(formatter.DescribeEvent(batch, index));
     const pb::LogRecord& record = batch.records(index);
     if (!status || !record.has_stream() || !ReplacesReservation(record.stream())) return;
+    // The archive would decode this batch again.
+    for (int other = index - 1; other >= 0; --other) {
+      const pb::LogRecord& earlier = batch.records(other);
+      if (!earlier.is_snapshot() && earlier.has_stream() &&
+          earlier.stream().stream_id() == record.stream().stream_id()) {
+        return add_previous(batch, other);
+      }
+    }
     const EventQuery previous{.stream_id = record.stream().stream_id(),
                               .type = "stream",
-                              .after = EventPosition{batch.sequence(), index},
+                              .after = EventPosition{batch.sequence() - 1, INT_MAX},
                               .limit = 1};
     status = VisitEvents(archive, previous, add_previous);
   };
