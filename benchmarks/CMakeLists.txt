@@ -11,9 +11,12 @@ foreach(source ${sources})
 endforeach()
 
 # The allocator of a controller.
+target_sources(leader_benchmark PRIVATE ${PROJECT_SOURCE_DIR}/src/cli/controller_heap.cc)
+target_include_directories(leader_benchmark PRIVATE ${PROJECT_SOURCE_DIR}/src)
 if(NOT CMAKE_CXX_FLAGS MATCHES "-fsanitize")
   target_link_libraries(audit_archive_benchmark PRIVATE PkgConfig::tcmalloc)
   target_link_libraries(leader_benchmark PRIVATE PkgConfig::tcmalloc)
+  target_compile_definitions(leader_benchmark PRIVATE WAVELENGTH_USES_TCMALLOC)
 endif()
 
 add_subdirectory(hls)

@@ -6,6 +6,7 @@
 
 #include "benchmarks/controller/modeled_shard.h"
 #include "catalog/generated_catalog.h"
+#include "cli/controller_heap.h"
 #include "protocol/api_codec.h"
 
 namespace wavelength {
@@ -261,4 +262,9 @@ BENCHMARK_CAPTURE(DropSiteUplink, by_70_percent, 0.3, false)->Apply(ConfigureCas
 }  // namespace
 }  // namespace wavelength
 
-BENCHMARK_MAIN();
+int main(int argc, char** argv) {
+  wavelength::ConfigureControllerHeap();
+  benchmark::Initialize(&argc, argv);
+  if (benchmark::ReportUnrecognizedArguments(argc, argv)) return 1;
+  benchmark::RunSpecifiedBenchmarks();
+}

@@ -207,10 +207,7 @@ class ModeledShard final : public ControllerEffects {
   // A separate function, so that a profile shows the core's time apart from the model's.
   [[gnu::noinline]] Instant RunCore(std::vector<CoreQueue::Job>& jobs) {
     turn_cpu_time_ = ReadCpuTime();
-    const auto run_jobs = [](std::span<const CoreQueue::Job> group) {
-      for (const CoreQueue::Job& job : group) job.run();
-    };
-    queue_->RunTurn(jobs, flush_duration_, core_->HasLateFailovers(now), run_jobs,
+    queue_->RunTurn(jobs, flush_duration_, core_->HasLateFailovers(now), std::bind_front(RunJobs, std::cref(*core_)),
                     [this] { return ReadTurnTime(); });
     const Instant flush_time = ReadTurnTime();
     core_->Flush(flush_time, flush_time - Instant());

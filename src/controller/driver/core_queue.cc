@@ -3,7 +3,9 @@
 #include <algorithm>
 #include <utility>
 
+#include "base/prefetch.h"
 #include "controller/core/calls/locate_policy.h"
+#include "controller/core/controller_core.h"
 
 namespace wavelength {
 namespace {
@@ -25,6 +27,7 @@ constexpr std::array<QueueLimits, 5> kLimits{{
     {4096, 100ms, 16},
 }};
 
+constexpr size_t kJobsPerPrefetch = 32;
 constexpr Duration kMaxInputDelay = 1s;
 // As long as a batch of background changes; see BatchSizer.
 constexpr Duration kMaxCallTimePerTurn = 25ms;
@@ -119,6 +122,22 @@ bool CoreQueue::CheckForMissedInput(Instant now) {
   };
   return std::exchange(has_refused_input_, false) || is_overdue(CorePriority::kNodeMessage) ||
          is_overdue(CorePriority::kFailover) || is_overdue(CorePriority::kCall);
+}
+
+void RunJobs(const ControllerCore& core, std::span<const CoreQueue::Job> jobs) {
+  std::vector<StreamId> stream_ids;
+  stream_ids.reserve(kJobsPerPrefetch);
+  while (!jobs.empty()) {
+    const auto group = jobs.first(std::min(jobs.size(), kJobsPerPrefetch));
+    jobs = jobs.subspan(group.size());
+    stream_ids.clear();
+    for (const CoreQueue::Job& job : group) {
+      PrefetchBytes(job.input.get(), job.input_size);
+      if (job.stream_id != 0) stream_ids.push_back(job.stream_id);
+    }
+    core.PrefetchStreams(stream_ids);
+    for (const CoreQueue::Job& job : group) job.run();
+  }
 }
 
 }  // namespace wavelength

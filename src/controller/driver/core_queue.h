@@ -15,6 +15,8 @@
 
 namespace wavelength {
 
+class ControllerCore;
+
 // In descending order.
 enum class CorePriority {
   kStoreResult,
@@ -87,5 +89,8 @@ class CoreQueue {
   std::array<FairQueue, 5> queues_;
   bool has_refused_input_ = false;
 };
+
+// Runs `jobs` in order, and prefetches their inputs and their streams in `core`.
+void RunJobs(const ControllerCore& core, std::span<const CoreQueue::Job> jobs);
 
 }  // namespace wavelength

@@ -5,7 +5,6 @@
 #include <future>
 
 #include "base/check.h"
-#include "base/prefetch.h"
 #include "controller/core/calls/problems.h"
 #include "net/async_event.h"
 
@@ -18,7 +17,6 @@ constexpr Duration kMinIdleTurnTime = 500us;
 // A client gives up an attempt after 2 s, of which the decision and the network need the rest. So
 // the core never works for a caller that has left.
 constexpr Duration kMaxCallQueueTime = 1500ms;
-constexpr size_t kJobsPerPrefetch = 32;
 constexpr Duration kFirstReplayWarningDelay = 2s;
 constexpr Duration kReplayWarningInterval = 10s;
 constexpr Duration kMinLoggedReplayTime = 1s;
@@ -150,22 +148,6 @@ void CoreRunner::StartCall(PendingCall& call) {
   }
 }
 
-void CoreRunner::RunJobs(std::span<const CoreQueue::Job> jobs) {
-  std::vector<StreamId> stream_ids;
-  stream_ids.reserve(kJobsPerPrefetch);
-  while (!jobs.empty()) {
-    const auto group = jobs.first(std::min(jobs.size(), kJobsPerPrefetch));
-    jobs = jobs.subspan(group.size());
-    stream_ids.clear();
-    for (const CoreQueue::Job& job : group) {
-      PrefetchBytes(job.input.get(), job.input_size);
-      if (job.stream_id != 0) stream_ids.push_back(job.stream_id);
-    }
-    core_.PrefetchStreams(stream_ids);
-    for (const CoreQueue::Job& job : group) job.run();
-  }
-}
-
 void CoreRunner::RunCore(const std::stop_token& stop) {
   pthread_setname_np(pthread_self(), "core");
   Duration flush_duration{};
@@ -174,7 +156,7 @@ void CoreRunner::RunCore(const std::stop_token& stop) {
     const Instant start_time = ReadClock();
     command_suffix_ = fence_.GetCommandSuffix();
     queue_.RunTurn(jobs, flush_duration, core_.HasLateFailovers(start_time),
-                   std::bind_front(&CoreRunner::RunJobs, this), ReadClock);
+                   std::bind_front(RunJobs, std::cref(core_)), ReadClock);
     if (has_dropped_call_.exchange(false) || queue_.CheckForMissedInput(start_time)) {
       core_.HandleDroppedCalls();
     }

@@ -64,7 +64,6 @@ class CoreRunner final : ControllerEffects {
   Task<StreamReply> AwaitReply(CorePriority priority, std::shared_ptr<PendingCall> call);
   void StartCall(PendingCall& call);
   void RunCore(const std::stop_token& stop);
-  void RunJobs(std::span<const CoreQueue::Job> jobs);
   void DeliverOutput(const TurnOutput& output);
   Task<> RunAppend(std::shared_ptr<const pb::LogBatch> batch);
   Task<> RunRead(uint64_t sequence);
