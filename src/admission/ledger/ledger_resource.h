@@ -124,12 +124,15 @@ class LedgerResource {
     return load_;
   }
 
-  // The blocks of the reserved load, for a heuristic. While there are queued updates, it may be a
-  // copy from earlier in the present slot, so that it seldom waits for them.
+  // The blocks of the reserved load, for a heuristic. With a worker it is a copy: from earlier in
+  // the present slot, or while there are queued updates, from the present quarter of a block. Each
+  // wait for those updates would move the worker's whole backlog to this thread.
   const BlockLoad& GetRecentPeaks() {
     if (!updater_.has_worker()) return GetLoad().reserved().peaks;
     const int64_t slot = updater_.now() / kSlotDuration;
-    if (std::exchange(recent_peaks_slot_, slot) != slot || queued_count_ == 0) {
+    const int64_t slot_count = queued_count_ == 0 ? 1 : kSlotsPerBlock / 4;
+    if (slot / slot_count != recent_peaks_slot_ / slot_count) {
+      recent_peaks_slot_ = slot;
       recent_peaks_ = GetLoad().reserved().peaks;
     }
     return recent_peaks_;
@@ -222,7 +225,7 @@ class LedgerResource {
   LoadBounds bounds_;                        // Before those updates.
   std::optional<LedgerTime> bounds_expiry_;  // Empty if load_ may have changed since bounds_.
   BlockLoad recent_peaks_;
-  int64_t recent_peaks_slot_ = -1;
+  int64_t recent_peaks_slot_ = -kSlotsPerBlock;
   alignas(kCacheLineSize) ResourceLedger load_;
 };
 

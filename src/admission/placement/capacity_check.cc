@@ -120,11 +120,18 @@ std::optional<ClosureReason> CapacityCheck::FindWaiterReason(const LedgerResourc
                                                  : std::nullopt;
 }
 
-bool CapacityCheck::FitsUpperBounds(LedgerResource& resource, LoadUnits added_peak) const {
+bool CapacityCheck::NeedsMeasurement(const Claim& claim) const {
+  return rules_.priority <= Priority::kUpgrade || (rules_.needs_measurement && !claim.is_backup());
+}
+
+bool CapacityCheck::FitsUpperBounds(const Claim& claim, LoadUnits added_peak) const {
+  LedgerResource& resource = *claim.resource;
+  const ResourceBudget& budget = resource.budget;
   const LoadBounds bounds = resource.GetBounds();
-  const LoadUnits kept_free = resource.budget.held + ComputeHeadroom(resource);
-  return bounds.peak_demand + added_peak + kept_free <=
-             std::min(resource.budget.GetAvailableRate(), resource.GetNearlyFullLoad()) &&
+  const LoadUnits held = rules_.priority <= Priority::kUpgrade ? budget.held : 0;
+  const LoadUnits capacity =
+      NeedsMeasurement(claim) ? std::min(budget.GetAvailableRate(), budget.limit) : budget.limit;
+  return bounds.peak_demand + added_peak + held + ComputeHeadroom(resource) <= capacity &&
          !ExceedsFloorLimit(resource, bounds.floor + added_peak + SumClaimsAhead(resource).floor);
 }
 
@@ -177,9 +184,8 @@ bool CapacityCheck::FitsFloorAfterDrop(LedgerResource& link, const SlotLoad& loa
 PlacementFailure CapacityCheck::CheckCapacities(const Claim& claim, const BlockLoad& load,
                                                 auto fits) {
   const ResourceBudget& budget = claim.resource->budget;
-  const bool is_optional = rules_.priority <= Priority::kUpgrade;
-  const bool needs_measurement = is_optional || (rules_.needs_measurement && !claim.is_backup());
-  const LoadUnits held = is_optional ? budget.held : 0;
+  const bool needs_measurement = NeedsMeasurement(claim);
+  const LoadUnits held = rules_.priority <= Priority::kUpgrade ? budget.held : 0;
   LoadUnits limit = budget.limit - ComputeHeadroom(*claim.resource);
   // A backup that only shares the present spare takes nothing from the waiters.
   if (claim.is_backup() && !claim.resource->waiters.empty()) {
@@ -230,7 +236,7 @@ PlacementFailure CapacityCheck::CheckPrimary(const Claim& claim) {
           ? ledger_.scale().ConvertLoad(stream_.ladder[0].mean_rate().count())
           : 0;
   if (!is_relieved && !is_backlogged &&
-      FitsUpperBounds(resource, bounds_[claim.load] + viewer_floor)) {
+      FitsUpperBounds(claim, bounds_[claim.load] + viewer_floor)) {
     return std::nullopt;
   }
 
@@ -297,7 +303,7 @@ PlacementFailure CapacityCheck::CheckBackup(const Claim& claim) {
   const bool is_closed = IsClosedToBackups(resource.budget, rules_, ledger_.now());
   const bool has_primary = claim.load == LoadKind::kRefetch;
   const LoadUnits peak = bounds_[claim.load] + (has_primary ? bounds_[LoadKind::kFetch] : 0);
-  if (!is_closed && FitsUpperBounds(resource, peak)) return std::nullopt;
+  if (!is_closed && FitsUpperBounds(claim, peak)) return std::nullopt;
 
   const StreamLoad& load = GetLoad(claim.load);
   const ClaimedLoad claimed{has_primary ? &load.fetch : &kNoLoad, claim.failed_node,

@@ -57,8 +57,9 @@ class CapacityCheck {
   WaiterClaim SumClaimsAhead(const LedgerResource& resource) const;
   // Names the waiters if a play fails beside them.
   std::optional<ClosureReason> FindWaiterReason(const LedgerResource& resource) const;
-  // A sufficient test that `added_peak` fits and leaves the resource not nearly full.
-  bool FitsUpperBounds(LedgerResource& resource, LoadUnits added_peak) const;
+  bool NeedsMeasurement(const Claim& claim) const;
+  // A sufficient test that `added_peak` fits. It does not wait for the ledger's worker.
+  bool FitsUpperBounds(const Claim& claim, LoadUnits added_peak) const;
   bool ExceedsFloorLimit(const LedgerResource& resource, int64_t floor_sum) const;
   // What the draft adds to the sum of the mean floors on `resource`.
   LoadUnits ComputeAddedFloor(const LedgerResource& resource, const SlotLoad& load,
