@@ -144,6 +144,12 @@ class ModeledShard final : public ControllerEffects {
   std::map<std::string, int64_t> change_counts;  // By plan option, or else by cause.
 
  private:
+  struct Command {
+    size_t node_index;
+    std::string data;
+    size_t plan_count;
+  };
+
   // As in CoreRunner.
   static constexpr Duration kMaxFlushInterval = 5ms;
   static constexpr Duration kMinTurnInterval = 500us;
@@ -219,18 +225,43 @@ class ModeledShard final : public ControllerEffects {
     std::vector<CoreQueue::Job> jobs = queue_->TakeJobs(0s);
     const Instant end_time = RunCore(jobs);
     busy_time += end_time - std::exchange(now, end_time);
-    for (auto& [delay, event] : std::exchange(output_, {})) Schedule(delay, std::move(event));
+    DeliverCommands();
+    for (auto& event : std::exchange(replies_, {})) {
+      Schedule(output_end_time_ - now + 2 * kBackboneDelay, std::move(event));
+    }
+    for (auto& event : std::exchange(appends_, {})) Schedule(0s, std::move(event));
   }
 
   void SendReply(CallId call, StreamReply reply) override {
-    output_.emplace_back(2 * kBackboneDelay, [this, call, reply = std::move(reply)] {
+    replies_.emplace_back([this, call, reply = std::move(reply)] {
       if (const auto handler = reply_handlers_.extract(call)) handler.mapped()(reply);
     });
   }
 
-  void SendCommand(ConnectionId connection, const pb::NodeCommand& command) override {
-    output_.emplace_back(kBackboneDelay, [this, index = connection - 1, incarnation = incarnation_,
-                                          data = command.SerializeAsString()] {
+  void SendCommand(ConnectionId connection, pb::NodeCommand& command, std::span<PlanSource> plans) override {
+    commands_.push_back({connection - 1, command.SerializeAsString(), plans.size()});
+    std::ranges::move(plans, std::back_inserter(plans_));
+  }
+
+  // The work of a controller's output thread, which has the same share of CPU time.
+  void DeliverCommands() {
+    const Duration start_time = ReadCpuTime();
+    std::span<const PlanSource> plans = plans_;
+    for (Command& command : commands_) {
+      received_command_.ParseFromString(command.data);
+      plan_encoder_.AppendPlans(plans.first(command.plan_count), received_command_);
+      received_command_.SerializeToString(&command.data);
+      plans = plans.subspan(command.plan_count);
+    }
+    plans_.clear();
+    output_end_time_ = std::max(output_end_time_, now) +
+                       FromSeconds(ToSeconds(ReadCpuTime() - start_time) / cpu_fraction);
+    for (Command& command : commands_) DeliverCommand(command.node_index, std::move(command.data));
+    commands_.clear();
+  }
+
+  void DeliverCommand(size_t index, std::string data) {
+    Schedule(output_end_time_ - now + kBackboneDelay, [this, index, incarnation = incarnation_, data = std::move(data)] {
       if (!nodes[index].is_alive || incarnation != incarnation_) return;
       received_command_.ParseFromString(data);
       SendNodeMessage(index, nodes[index].ExecuteCommand(received_command_, now));
@@ -238,7 +269,7 @@ class ModeledShard final : public ControllerEffects {
   }
 
   void AppendBatch(std::shared_ptr<const pb::LogBatch> batch) override {
-    output_.emplace_back(0s, [this, batch = std::move(batch), incarnation = incarnation_] {
+    appends_.emplace_back([this, batch = std::move(batch), incarnation = incarnation_] {
       if (incarnation != incarnation_) return;
       if (!log_.empty()) {
         max_append_interval = std::max(max_append_interval, now - last_append_time_);
@@ -270,7 +301,13 @@ class ModeledShard final : public ControllerEffects {
   std::optional<CoreQueue> queue_;
   int incarnation_ = 0;
   std::multimap<Instant, std::function<void()>> events_;
-  std::vector<std::pair<Duration, std::function<void()>>> output_;  // Of the present turn.
+  // The output of the present turn.
+  std::vector<std::function<void()>> replies_;
+  std::vector<std::function<void()>> appends_;
+  std::vector<Command> commands_;
+  std::vector<PlanSource> plans_;
+  PlanEncoder plan_encoder_;
+  Instant output_end_time_;
   std::unordered_map<CallId, ReplyHandler> reply_handlers_;
   CallId last_call_id_ = 0;
   std::deque<std::shared_ptr<const pb::LogBatch>> log_;

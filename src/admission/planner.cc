@@ -3,7 +3,6 @@
 #include <fmt/format.h>
 
 #include "admission/admission_queue.h"
-#include "admission/busy_scene_cache.h"
 #include "admission/cache/cache_policy.h"
 #include "admission/cache/window_policy.h"
 #include "admission/ledger/resource_usage.h"
@@ -11,6 +10,7 @@
 #include "admission/placement/region_choice.h"
 #include "admission/placement/start_burst.h"
 #include "admission/placement/waiter_claims.h"
+#include "admission/plan_encoder.h"
 #include "admission/replanning/batch_replanner.h"
 #include "admission/replanning/path_repair.h"
 #include "admission/reservation_codec.h"
@@ -99,6 +99,17 @@ std::optional<WaiterKind> ClassifyRefusedViewer(const Reservation& reservation,
   // The claim of a viewer that waits for a cache fill must not delay that fill.
   return reservation.is_cached() && !reservation.send ? WaiterKind::kCacheFill
                                                       : WaiterKind::kFailover;
+}
+
+// A relay must be able to leave a failed origin even if no other has capacity reserved.
+std::optional<NodeIndex> FindAlternateOrigin(const PlannedStream& stream,
+                                             const Topology& topology) {
+  const StreamPath& path = stream.reservation.path;
+  if (path.backup_origin) return path.backup_origin;
+  NodeList origins = topology.FindOrigins(*stream.title);
+  std::erase(origins, path.origin);
+  if (origins.empty()) return std::nullopt;
+  return std::ranges::max(origins, {}, [&](NodeIndex origin) { return topology.IsUp(origin); });
 }
 
 }  // namespace
@@ -224,7 +235,7 @@ struct Planner::Components {
   AdmissionQueue queue{ledger, streams, placer};
   PathRepair path_repair{ledger, streams, placer, random};
   BatchReplanner replanner{ledger, streams, placer, random};
-  BusySceneCache busy_scenes;
+  PlanEncoder plan_encoder;
 };
 
 Planner::Planner(const AdmissionConfig& config, uint32_t shard, uint64_t seed)
@@ -483,28 +494,22 @@ std::vector<StreamChange> Planner::ReplanStreams(std::span<const StreamProgress>
   return components_->AdvanceTo(now).replanner.ReplanStreams(streams);
 }
 
-void Planner::WritePlan(const StreamChange& change, pb::StreamPlan& plan) const {
+PlanSource Planner::CapturePlan(const StreamChange& change) const {
   Components& state = *components_;
-  const PlannedStream& stream = state.streams.Get(change.stream_id);
-  EncodePlan(stream, change.clock_mode, state.ledger.topology(), plan);
-  if (stream.reservation.send && !stream.reservation.is_cache_fill()) {
-    state.busy_scenes.WriteBusyScenes(stream, plan);
-    plan.set_access_limit_bps(state.replanner.GetAccessLimit(stream.id).count());
+  const Topology& topology = state.ledger.topology();
+  PlanSource source{.stream = state.streams.Get(change.stream_id),
+                    .change = change,
+                    .access_limit = state.replanner.GetAccessLimit(change.stream_id)};
+  source.stream.region = nullptr;
+  source.origin = topology.GetName(source.stream.reservation.path.origin);
+  if (const auto origin = FindAlternateOrigin(source.stream, topology)) {
+    source.backup_origin = topology.GetName(*origin);
   }
-  // A viewer that has lost its connection waits for its next frame.
-  const bool is_interrupted = change.clock_mode == pb::CLOCK_RUNNING ||
-                              change.cause == pb::CAUSE_RELAY_FAILOVER ||
-                              change.cause == pb::CAUSE_RECONNECT;
-  if (stream.reservation.send && change.clock_mode != pb::CLOCK_UNCHANGED &&
-      (is_interrupted || stream.reservation.startup_delay > 0s)) {
-    plan.set_lead_end_offset(ComputeLeadEndOffset(stream).count());
-    const Bytes offset = std::max(stream.reservation.GetStartPoint().offset, change.viewer_offset);
-    if (offset > 0_B) {
-      const FrameEnd end = EstimateFirstFrameEnd(stream, offset);
-      plan.set_first_frame_end_offset(end.expected_offset.count());
-      plan.set_max_first_frame_end_offset(end.max_offset.count());
-    }
-  }
+  return source;
+}
+
+void Planner::WritePlan(const StreamChange& change, pb::StreamPlan& plan) const {
+  components_->plan_encoder.EncodePlan(CapturePlan(change), plan);
 }
 
 bool Planner::FitsMeasuredCapacity(StreamId id, LedgerTime now) {

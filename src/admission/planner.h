@@ -10,6 +10,7 @@
 namespace wavelength {
 
 class TitleRegistry;
+struct PlanSource;
 
 // What the other shards that have a leader hold of a link. Requests may wait for it.
 struct OtherShardsState {
@@ -110,7 +111,8 @@ class Planner {
                                               size_t batch_size = kMaxReplanBatchSize);
   std::vector<StreamChange> ReplanStreams(std::span<const StreamProgress> streams, LedgerTime now);
 
-  // For a pending change: sets every field but the two generations.
+  // For a pending change: the input of a PlanEncoder, and the plan that it gives.
+  PlanSource CapturePlan(const StreamChange& change) const;
   void WritePlan(const StreamChange& change, pb::StreamPlan& plan) const;
   // False if capacity that the stream needs has been lost since it was planned, to a lower
   // measurement or to a failover (P1, P2).

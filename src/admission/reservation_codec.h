@@ -12,8 +12,16 @@ void EncodeReservation(const PlannedStream& stream, pb::Reservation& message);
 // `message` comes from EncodeReservation for the same title version.
 Reservation DecodeReservation(RenditionLadder ladder, const pb::Reservation& message);
 
-// Sets every field of `plan` but the two generations. The stream must have a path.
-void EncodePlan(const PlannedStream& stream, pb::ClockMode clock_mode, const Topology& topology,
-                pb::StreamPlan& plan);
+// These two set the fields that pb::Reservation and pb::StreamPlan share.
+void EncodeSplices(const PlannedStream& stream, auto& message) {
+  for (const StreamSplice& splice : stream.reservation.splices) {
+    *message.add_splices() = EncodeSplice(stream.ladder, splice);
+  }
+}
+
+void EncodeInitialGuard(const InitialGuard& guard, auto& message) {
+  message.set_initial_guard_us(guard.guard_time.count());
+  message.set_guard_growth_clock_us(guard.growth_clock.count());
+}
 
 }  // namespace wavelength

@@ -80,15 +80,15 @@ void ChangePipeline::SubmitChange(const StreamChange& change, ChangeDetails deta
   const bool needs_relay =
       summary.state == pb::STREAM_ADMITTED || (pending.relay && pending.relay != entry.relay);
   if (pending.plan_relay && sessions_.IsUp(*pending.plan_relay)) {
-    pb::StreamPlan& plan = *sessions_.GetNextCommand(*pending.plan_relay).add_prepares();
-    context_.planner.WritePlan(change, plan);
+    PlanSource plan = context_.planner.CapturePlan(change);
     if (!summary.path) {
-      plan.set_origin(context_.nodes[entry.origin].name());
-      plan.clear_backup_origin();
+      plan.origin = context_.nodes[entry.origin].name();
+      plan.backup_origin.clear();
     }
-    plan.set_generation(pending.revision.generation);
-    plan.set_min_token_generation(pending.revision.min_token_generation);
-    plan.set_is_paused_by_call(is_paused_by_call);
+    plan.generation = pending.revision.generation;
+    plan.min_token_generation = pending.revision.min_token_generation;
+    plan.is_paused_by_call = is_paused_by_call;
+    sessions_.SendPlan(*pending.plan_relay, std::move(plan));
   } else if (needs_relay) {
     return AbortChange(id);
   }

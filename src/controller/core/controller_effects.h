@@ -1,7 +1,9 @@
 #pragma once
 
 #include <memory>
+#include <span>
 
+#include "admission/plan_encoder.h"
 #include "protocol/log_page.h"
 #include "protocol/node.pb.h"
 #include "protocol/stream_api.h"
@@ -20,7 +22,10 @@ class ControllerEffects {
   // Called exactly once for each call.
   virtual void SendReply(CallId call, StreamReply reply) = 0;
 
-  virtual void SendCommand(ConnectionId connection, const pb::NodeCommand& command) = 0;
+  // Sends `command` with `plans` as its prepares, which the driver writes with a PlanEncoder. It may
+  // append them to `command`, or move them to another thread.
+  virtual void SendCommand(ConnectionId connection, pb::NodeCommand& command,
+                           std::span<PlanSource> plans) = 0;
 
   // Appends `batch` if and only if the log ends at batch->sequence() - 1. The driver answers with
   // HandleAppendResult: success (also if this very batch is already there), kConflict, or any

@@ -17,6 +17,9 @@ constexpr Duration kMinIdleTurnTime = 500us;
 // A client gives up an attempt after 2 s, of which the decision and the network need the rest. So
 // the core never works for a caller that has left.
 constexpr Duration kMaxCallQueueTime = 1500ms;
+// The core waits while the output thread has more plans to encode. It excludes its own delays from
+// the nodes' acknowledgement timeouts, but not that thread's: a plan takes 10 to 100 us.
+constexpr size_t kMaxUnsentPlanCount = 256;
 constexpr Duration kFirstReplayWarningDelay = 2s;
 constexpr Duration kReplayWarningInterval = 10s;
 constexpr Duration kMinLoggedReplayTime = 1s;
@@ -99,8 +102,11 @@ Task<> CoreRunner::ServeNode(StreamSocket socket, NodeAuthorizer authorizer,
   const NodeConnections::MessageHandler push_message =
       [this](std::shared_ptr<const ReceivedNodeMessage> received) -> Status {
     CoreQueue::Job job{[this, &input = *received] {
-                         if (input.message->has_hello())
-                           read_tokens_.AddConnection(input.connection, input.message->hello());
+                         if (input.message->has_hello()) {
+                           PostFunction(output_loop_.executor(), [this, id = input.connection, hello = input.message->hello()] {
+                             read_tokens_.AddConnection(id, hello);
+                           });
+                         }
                          core_.HandleNodeMessage(input.connection, *input.message, ReadClock());
                        },
                        std::move(received), sizeof(ReceivedNodeMessage)};
@@ -111,7 +117,7 @@ Task<> CoreRunner::ServeNode(StreamSocket socket, NodeAuthorizer authorizer,
                                                           push_message, call_server);
   const CoreQueue::Job disconnect{[this, id] {
     core_.HandleDisconnect(id, ReadClock());
-    read_tokens_.RemoveConnection(id);
+    PostFunction(output_loop_.executor(), [this, id] { read_tokens_.RemoveConnection(id); });
   }};
   while (!queue_.TryPush(CorePriority::kNodeMessage, disconnect, ReadClock())) {
     co_await SleepFor(kMaxFlushInterval);
@@ -154,7 +160,7 @@ void CoreRunner::RunCore(const std::stop_token& stop) {
   while (!stop.stop_requested()) {
     std::vector<CoreQueue::Job> jobs = queue_.TakeJobs(kMaxFlushInterval);
     const Instant start_time = ReadClock();
-    command_suffix_ = fence_.GetCommandSuffix();
+    output_.command_suffix = fence_.GetCommandSuffix();
     queue_.RunTurn(jobs, flush_duration, core_.HasLateFailovers(start_time),
                    std::bind_front(RunJobs, std::cref(core_)), ReadClock);
     if (has_dropped_call_.exchange(false) || queue_.CheckForMissedInput(start_time)) {
@@ -168,27 +174,49 @@ void CoreRunner::RunCore(const std::stop_token& stop) {
       spdlog::warn("A turn of the core took {:.2f} s, with {} jobs and a flush of {:.2f} s",
                    ToSeconds(duration), jobs.size(), ToSeconds(flush_duration));
     }
-    if (!jobs.empty() || !output_.replied_calls.empty() || !output_.command_sizes.empty()) {
-      TurnOutput output{std::exchange(output_.replied_calls, {}), output_.command_sizes,
-                        output_.command_data};
-      output_.command_sizes.clear();
-      output_.command_data.clear();
-      // The other thread wakes the receivers and frees the jobs' messages.
-      PostFunction(
-          output_loop_.executor(),
-          [this, jobs = std::move(jobs), output = std::move(output)] { DeliverOutput(output); });
+    if (!jobs.empty() || !output_.replied_calls.empty() || !output_.commands.empty()) {
+      PostOutput(std::move(jobs));
     }
     if (queue_.IsEmpty()) std::this_thread::sleep_until(start_time + kMinIdleTurnTime);
   }
 }
 
+void CoreRunner::PostOutput(std::vector<CoreQueue::Job> jobs) {
+  for (size_t count = 0; (count = unsent_plan_count_) > kMaxUnsentPlanCount;) {
+    unsent_plan_count_.wait(count);
+  }
+  unsent_plan_count_ += output_.plans.size();
+      TurnOutput output{std::exchange(output_.replied_calls, {}), output_.commands,
+                        output_.command_data,
+                        {std::move_iterator(output_.plans.begin()), std::move_iterator(output_.plans.end())},
+                        std::move(output_.command_suffix)};
+      output_.commands.clear();
+      output_.command_data.clear();
+      output_.plans.clear();
+      // The other thread wakes the receivers and frees the jobs' messages.
+      PostFunction(
+          output_loop_.executor(),
+          [this, jobs = std::move(jobs), output = std::move(output)] { DeliverOutput(output); });
+}
+
 void CoreRunner::DeliverOutput(const TurnOutput& output) {
   std::string_view data = output.command_data;
-  for (const auto& [connection, size] : output.command_sizes) {
-    nodes_.SendCommand(connection, data.substr(0, size));
+  std::span<const PlanSource> plans = output.plans;
+  std::string message;
+  for (const auto& [connection, size, plan_count] : output.commands) {
+    WL_CHECK(command_.ParseFromArray(data.data(), static_cast<int>(size)));
+    plan_encoder_.AppendPlans(plans.first(plan_count), command_);
+    command_.SerializeToString(&message);
+    message += output.command_suffix;
+    read_tokens_.AppendTokens(connection, command_, message);
+    nodes_.SendCommand(connection, message);
     data.remove_prefix(size);
+    plans = plans.subspan(plan_count);
   }
   for (const auto& call : output.replied_calls) call->replied.Notify();
+  if (output.plans.empty()) return;
+  unsent_plan_count_ -= output.plans.size();
+  unsent_plan_count_.notify_one();
 }
 
 Task<> CoreRunner::RunAppend(std::shared_ptr<const pb::LogBatch> batch) {
@@ -213,7 +241,7 @@ Task<> CoreRunner::RunRead(uint64_t sequence) {
   Result<LogPage> page = co_await log_.ReadForReplay(sequence);
   if (page && page->has_more && verified_page_count_ < kMaxVerifiedPageCount) {
     ++verified_page_count_;
-    SpawnTask(output_loop_.executor(), VerifyTitles(*page));
+    SpawnTask(log_loop_.executor(), VerifyTitles(*page));
   }
   PushStoreResult([this, page = std::move(page)] {
     core_.HandleReadResult(page, ReadClock());
@@ -277,20 +305,19 @@ void CoreRunner::SendReply(CallId call, StreamReply reply) {
   pending_calls_.erase(pending);
 }
 
-void CoreRunner::SendCommand(ConnectionId connection, const pb::NodeCommand& command) {
+void CoreRunner::SendCommand(ConnectionId connection, pb::NodeCommand& command, std::span<PlanSource> plans) {
   const size_t offset = output_.command_data.size();
   command.AppendToString(&output_.command_data);
-  output_.command_data += command_suffix_;
-  read_tokens_.AppendTokens(connection, command, output_.command_data);
-  output_.command_sizes.emplace_back(connection, output_.command_data.size() - offset);
+  output_.commands.push_back({connection, output_.command_data.size() - offset, plans.size()});
+  std::ranges::move(plans, std::back_inserter(output_.plans));
 }
 
 void CoreRunner::AppendBatch(std::shared_ptr<const pb::LogBatch> batch) {
-  SpawnTask(output_loop_.executor(), RunAppend(std::move(batch)));
+  SpawnTask(log_loop_.executor(), RunAppend(std::move(batch)));
 }
 
 void CoreRunner::ReadBatches(uint64_t sequence) {
-  SpawnTask(output_loop_.executor(), RunRead(sequence));
+  SpawnTask(log_loop_.executor(), RunRead(sequence));
 }
 
 void CoreRunner::PublishBatch(std::shared_ptr<const pb::LogBatch> batch) {

@@ -56,14 +56,23 @@ class CoreRunner final : ControllerEffects {
   // The effects of one turn of the core. Memory that another thread frees returns to the core
   // thread out of cache, so they take a few allocations in all instead of some for each effect.
   struct TurnOutput {
+    struct Command {
+      ConnectionId connection;
+      size_t size;
+      size_t plan_count;
+    };
+
     std::vector<std::shared_ptr<PendingCall>> replied_calls;
-    std::vector<std::pair<ConnectionId, size_t>> command_sizes;
-    std::string command_data;  // The serialized commands, concatenated.
+    std::vector<Command> commands;
+    std::string command_data;       // The serialized commands, concatenated.
+    std::vector<PlanSource> plans;  // Of all commands, in their order.
+    std::string command_suffix;     // From fence_, at the start of the turn.
   };
 
   Task<StreamReply> AwaitReply(CorePriority priority, std::shared_ptr<PendingCall> call);
   void StartCall(PendingCall& call);
   void RunCore(const std::stop_token& stop);
+  void PostOutput(std::vector<CoreQueue::Job> jobs);
   void DeliverOutput(const TurnOutput& output);
   Task<> RunAppend(std::shared_ptr<const pb::LogBatch> batch);
   Task<> RunRead(uint64_t sequence);
@@ -72,7 +81,7 @@ class CoreRunner final : ControllerEffects {
   void PushStoreResult(std::function<void()> handler);
 
   void SendReply(CallId call, StreamReply reply) override;
-  void SendCommand(ConnectionId connection, const pb::NodeCommand& command) override;
+  void SendCommand(ConnectionId connection, pb::NodeCommand& command, std::span<PlanSource> plans) override;
   void AppendBatch(std::shared_ptr<const pb::LogBatch> batch) override;
   void ReadBatches(uint64_t sequence) override;
   void PublishBatch(std::shared_ptr<const pb::LogBatch> batch) override;
@@ -85,21 +94,26 @@ class CoreRunner final : ControllerEffects {
   CoreQueue queue_;
   std::atomic<bool> has_dropped_call_ = false;
   std::atomic<bool> are_settings_loaded_ = false;
+  std::atomic<size_t> unsent_plan_count_ = 0;  // Posted to output_loop_.
   mutable std::mutex replay_mutex_;
   Status replay_status_;  // Guarded by replay_mutex_.
 
   // Used only by core_thread_.
   ControllerCore core_;
-  ReadTokenIssuer read_tokens_;
   CallId last_call_id_ = 0;
   boost::unordered_flat_map<CallId, std::shared_ptr<PendingCall>> pending_calls_;
   TurnOutput output_;
-  std::string command_suffix_;                // From fence_, at the start of the turn.
   std::optional<Instant> replay_start_time_;  // While the replay is not at the end of the log.
   Instant next_replay_warning_time_ = Instant::max();
 
-  int verified_page_count_ = 0;      // Running VerifyTitles tasks. Used only by output_loop_.
-  EventLoop output_loop_{"output"};  // Delivers output_ and runs the requests to the store.
+  // Used only by output_loop_.
+  ReadTokenIssuer read_tokens_;
+  PlanEncoder plan_encoder_;
+  pb::NodeCommand command_;  // Scratch space.
+
+  int verified_page_count_ = 0;    // Running VerifyTitles tasks. Used only by log_loop_.
+  EventLoop log_loop_{"log"};        // Runs the requests to the store.
+  EventLoop output_loop_{"output"};  // Completes and delivers output_.
   std::jthread core_thread_;
 };
 

@@ -47,7 +47,7 @@ class ControllerProcess final : public RequestingProcess, private ControllerEffe
   };
 
   void SendReply(CallId call, StreamReply reply) override;
-  void SendCommand(ConnectionId connection, const pb::NodeCommand& command) override;
+  void SendCommand(ConnectionId connection, pb::NodeCommand& command, std::span<PlanSource> plans) override;
   void AppendBatch(std::shared_ptr<const pb::LogBatch> batch) override;
   void ReadBatches(uint64_t sequence) override;
   void PublishBatch(std::shared_ptr<const pb::LogBatch> batch) override;
@@ -70,6 +70,7 @@ class ControllerProcess final : public RequestingProcess, private ControllerEffe
   std::map<CallId, PendingCall> pending_calls_;
   std::set<Caller> relayed_callers_;  // Those that wait for a reply.
   ControllerCore core_;
+  PlanEncoder plan_encoder_;
 };
 
 }  // namespace wavelength

@@ -31,7 +31,8 @@ struct ScriptedNode {
 class ScriptedController final : public ControllerEffects {
  public:
   void SendReply(CallId call, StreamReply reply) override { replies[call] = std::move(reply); }
-  void SendCommand(ConnectionId connection, const pb::NodeCommand& command) override {
+  void SendCommand(ConnectionId connection, pb::NodeCommand& command, std::span<PlanSource> plans) override {
+    plan_encoder.AppendPlans(plans, command);
     commands.emplace_back(connection, command);
   }
   void AppendBatch(std::shared_ptr<const pb::LogBatch> batch) override { append = batch; }
@@ -50,6 +51,7 @@ class ScriptedController final : public ControllerEffects {
   }
 
   std::unique_ptr<ControllerCore> core;
+  PlanEncoder plan_encoder;
   bool is_paused = false;
   Duration clock_error{};  // Of its Unix time.
   std::map<CallId, StreamReply> replies;

@@ -229,6 +229,11 @@ pb::NodeCommand& NodeSessions::GetNextCommand(NodeIndex node) {
   return session.next_command;
 }
 
+void NodeSessions::SendPlan(NodeIndex relay, PlanSource&& plan) {
+  GetNextCommand(relay);
+  sessions_[relay].next_plans.push_back(std::move(plan));
+}
+
 void NodeSessions::SendCommit(NodeIndex node, StreamId id, uint64_t generation) {
   SetStreamGeneration(id, generation, *GetNextCommand(node).add_commits());
 }
@@ -428,7 +433,7 @@ void NodeSessions::SendNextCommand(NodeIndex node) {
   AddPeerList(node);
   AddRevokedNodes(session, is_relay);
 
-  context_.effects.SendCommand(session.connection, command);
+  context_.effects.SendCommand(session.connection, command, session.next_plans);
   session.last_sent = context_.now;
   session.unacknowledged.push_back({command.sequence(), context_.now, context_.now,
                                     command.query_all_streams(),
@@ -440,6 +445,7 @@ void NodeSessions::Flush() {
     Session& session = sessions_[node];
     if (session.connection != 0) SendNextCommand(node);
     session.next_command.Clear();
+    session.next_plans.clear();
     session.has_next_command = false;
   }
   nodes_with_commands_.clear();

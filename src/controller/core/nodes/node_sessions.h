@@ -37,6 +37,7 @@ class NodeSessions {
     sessions_[node].cycle_offset = cycle_offset;
     sessions_[node].batch_spread = spread;
   }
+  void SendPlan(NodeIndex relay, PlanSource&& plan);
   void SendCommit(NodeIndex node, StreamId id, uint64_t generation);
   void SendRelease(NodeIndex node, StreamId id, uint64_t generation);
   // Calls back when the node, which must be up, acknowledges the next command or fails to.
@@ -90,6 +91,7 @@ class NodeSessions {
   struct Session {
     ConnectionId connection = 0;
     pb::NodeCommand next_command;
+    std::vector<PlanSource> next_plans;  // Its prepares.
     CommandDependents next_dependents;
     bool has_next_command = false;
     std::deque<SentCommand> unacknowledged;
