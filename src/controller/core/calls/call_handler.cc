@@ -33,6 +33,8 @@ constexpr Duration kMaxUnnumberedCallDelay = 1s;
 // Every viewer of a failed region keeps calling. Beyond this many waiting calls, theirs are refused
 // at once, so that they neither delay the retries of other regions nor pass for a burst of plays.
 constexpr size_t kMaxRetriesWithoutRelay = kMinBurstSize / 2;
+// The CPU time of a call that is planned, as a multiple of that of any other.
+constexpr size_t kPlanCost = 16;
 constexpr size_t kMaxLongPollsPerStream = 4;
 
 pb::StreamRequest MakeStreamRequest(const StreamCall& call, const PlacedTitle* title) {
@@ -166,7 +168,10 @@ void CallHandler::ResolveStreamId(StreamCall& call) const {
 void CallHandler::StartCall(CallId id) {
   const StreamCall& call = calls_.Find(id)->call;
   StreamEntry* entry = context_.state.FindStream(call.stream_id);
-  if (entry && viewers_.RecordContact(*entry, call.forwarding_delay)) {
+  // No reply may precede the record that ends a logged silence. A failover with a new number gets a
+  // later record before its reply, so it need not wait for two appends.
+  if (entry && viewers_.RecordContact(*entry, call.forwarding_delay) &&
+      !(IsFailover(call) && call.sequence > GetAnsweredSequence(*entry))) {
     return log_.AppendBarrier([this, id] { ResumeCall(id); });
   }
   ExecuteCall(id);
@@ -175,8 +180,17 @@ void CallHandler::StartCall(CallId id) {
 // One durable batch can release the thousands of calls of a large failure, and planning them in one
 // event would outlast the standby's timeout.
 void CallHandler::ResumeCall(CallId id) {
-  if (++resumed_count_ > context_.batch_sizer.size() / 2) return retries_.push_back(id);
+  if (resumed_cost_ >= GetMaxBatchCost()) return retries_.push_back(id);
+  resumed_cost_ += ExecuteWaitingCall(id);
+}
+
+size_t CallHandler::GetMaxBatchCost() const { return context_.batch_sizer.size() / 2 * kPlanCost; }
+
+// Most calls that wait during a large failure are further attempts, which need no plan.
+size_t CallHandler::ExecuteWaitingCall(CallId id) {
+  const uint64_t former_plan_count = plan_count_;
   ExecuteCall(id);
+  return plan_count_ == former_plan_count ? 1 : kPlanCost;
 }
 
 void CallHandler::ExecuteCall(CallId id) {
@@ -611,6 +625,7 @@ void CallHandler::ReplyWithoutChange(CallId id) {
 }
 
 void CallHandler::HandleOutcome(CallId id, const PlanOutcome& outcome, ChangeDetails details) {
+  ++plan_count_;
   if (const auto* refusal = std::get_if<Refusal>(&outcome)) return HandleRefusal(id, *refusal);
   const StreamCall& call = calls_.Find(id)->call;
   details.call_sequence = call.sequence;
@@ -763,18 +778,22 @@ void CallHandler::ExpireLongPoll(CallId id) {
 }
 
 void CallHandler::RunTimers() {
-  resumed_count_ = 0;
+  resumed_cost_ = 0;
   while (!long_poll_deadlines_.empty() && long_poll_deadlines_.begin()->first <= context_.now) {
     ExpireLongPoll(long_poll_deadlines_.extract(long_poll_deadlines_.begin()).mapped());
   }
   // Thousands of calls wait through a takeover, and the oldest are answered before all are planned.
-  const auto max_retry_count =
-      static_cast<ptrdiff_t>(sessions_.IsTakeoverComplete() ? context_.batch_sizer.size() / 2 : 0);
-  const auto retries_end = retries_.begin() + std::min(std::ssize(retries_), max_retry_count);
-  const std::vector<CallId> due_retries(retries_.begin(), retries_end);
-  retries_.erase(retries_.begin(), retries_end);
-  context_.batch_sizer.BeginBatch(due_retries.size(), /*round_trip=*/0s, context_.now);
-  for (const CallId id : due_retries) ExecuteCall(id);
+  size_t cost = 0;
+  size_t due_count = sessions_.IsTakeoverComplete() ? retries_.size() : 0;
+  while (due_count > 0 && cost + kPlanCost <= GetMaxBatchCost()) {
+    const size_t count = std::min(due_count, (GetMaxBatchCost() - cost) / kPlanCost);
+    const auto retries_end = retries_.begin() + static_cast<ptrdiff_t>(count);
+    const std::vector<CallId> due_retries(retries_.begin(), retries_end);
+    retries_.erase(retries_.begin(), retries_end);
+    due_count -= count;
+    for (const CallId id : due_retries) cost += ExecuteWaitingCall(id);
+  }
+  context_.batch_sizer.BeginBatch(cost / kPlanCost, /*round_trip=*/0s, context_.now);
   for (pb::LogRecord& summary : log_limiter_.TakeDueSummaries(context_.now)) {
     log_.Append(std::move(summary));
   }

@@ -78,6 +78,9 @@ class CallHandler {
   void RecordPlayback(const StreamCall& call, StreamEntry& entry);
   // ExecuteCall for a call that has waited for the log, now or at a later timer.
   void ResumeCall(CallId id);
+  // ExecuteCall that returns its cost, of which one batch may have GetMaxBatchCost.
+  size_t ExecuteWaitingCall(CallId id);
+  size_t GetMaxBatchCost() const;
   void WakeLongPolls(StreamId stream_id);
   void ExpireLongPoll(CallId id);
 
@@ -92,8 +95,9 @@ class CallHandler {
 
   ViewerLogLimiter log_limiter_{context_.options.admission.max_streams_per_viewer,
                                 context_.options.audit_archive_size};
-  std::vector<CallId> retries_;
-  size_t resumed_count_ = 0;  // Since the last RunTimers.
+  std::deque<CallId> retries_;
+  uint64_t plan_count_ = 0;  // With refusals.
+  size_t resumed_cost_ = 0;  // Since the last RunTimers.
   Instant burst_end_time_ = Instant::min();
   std::multimap<StreamId, CallId> long_polls_;
   std::multimap<Instant, CallId> long_poll_deadlines_;
