@@ -21,6 +21,7 @@ const PlannedStream& StreamTable::Insert(PlannedStream stream) {
   const bool is_new = entry_indices_.emplace(stream.id, entries_.size()).second;
   WL_CHECK(is_new && stream.reservation.state == pb::STREAM_ENDED);
   StreamTableEntry& entry = entries_.emplace_back();
+  replan_flags_.push_back(1);
   entries_by_relay_.AppendEntry();
   entries_by_origin_.AppendEntry();
   entry.title_version = stream.title_version();
@@ -41,6 +42,8 @@ void StreamTable::Erase(StreamId id) {
   entry_indices_.erase(id);
   std::swap(entry, entries_.back());
   entries_.pop_back();
+  replan_flags_[index] = replan_flags_.back();
+  replan_flags_.pop_back();
 }
 
 const PlannedStream* StreamTable::Find(StreamId id) const {
@@ -278,6 +281,7 @@ Reservation StreamTable::ExchangeReservation(StreamTableEntry& entry, Reservatio
   cache_.CountReservation(stream, 1);
   listener_(stream, 1);
   entry.next_scene_upgrade_time = ChooseSceneUpgradeTime(stream, ledger_.now());
+  SetReplanFlag(entry);
   entry.next_resume_time = {};
   entry.supplied_change_count = 0;
   entry.upgrade_failure_time.reset();

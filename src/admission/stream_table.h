@@ -91,6 +91,10 @@ class StreamTable {
   void PrefetchStreams(std::span<const StreamId> ids) const;
   // Insert and Erase invalidate the result.
   std::span<StreamTableEntry> entries() { return entries_; }
+  // One flag for each of entries(), which each change of its reservation sets. BatchReplanner
+  // clears it if the stream needs no background change.
+  std::span<uint8_t> replan_flags() { return replan_flags_; }
+  void SetReplanFlag(const StreamTableEntry& entry) { replan_flags_[&entry - entries_.data()] = 1; }
   // The entries with a primary claim on `link`, in the order of entries(). It reads only those of
   // the link's nodes. Insert and Erase invalidate the result.
   std::vector<StreamTableEntry*> ListEntries(const LedgerResource& link);
@@ -142,6 +146,7 @@ class StreamTable {
   CacheIndex cache_;
   const Listener listener_;
   std::vector<StreamTableEntry> entries_;
+  std::vector<uint8_t> replan_flags_;
   boost::unordered_flat_map<StreamId, uint32_t> entry_indices_;
   NodeStreamLists entries_by_relay_;
   NodeStreamLists entries_by_origin_;  // Only those that use their origin.
@@ -150,35 +155,6 @@ class StreamTable {
   StreamLoad load_;
   std::pair<const Reservation*, LedgerTime> load_key_;  // What load_ was computed for.
   StreamLoad next_load_;                                // Scratch space.
-};
-
-// Yields the entries of a table in portions, so that each is seen about twice a second.
-class StreamScan {
- public:
-  // Calls `visit` with each due entry that has a path and no pending change, until it returns
-  // false. `visit` must not insert or erase a stream.
-  void VisitEntries(StreamTable& table, LedgerTime now, auto visit,
-                    ptrdiff_t max_count_per_period = PTRDIFF_MAX) {
-    const std::span<StreamTableEntry> entries = table.entries();
-    const Duration elapsed = std::min(kPeriod, now - std::exchange(last_time_, now));
-    const ptrdiff_t count_per_period = std::min(std::ssize(entries), max_count_per_period);
-    due_count_ = std::min<size_t>(entries.size(),
-                                  due_count_ + count_per_period * elapsed / kPeriod + kMinCount);
-    while (due_count_ > 0) {
-      --due_count_;
-      if (++index_ >= entries.size()) index_ = 0;
-      StreamTableEntry& entry = entries[index_];
-      if (entry.has_path && !entry.is_pending && !visit(entry)) return;
-    }
-  }
-
- private:
-  static constexpr Duration kPeriod = 500ms;
-  static constexpr size_t kMinCount = 256;
-
-  size_t index_ = 0;
-  size_t due_count_ = 0;
-  LedgerTime last_time_{};
 };
 
 }  // namespace wavelength

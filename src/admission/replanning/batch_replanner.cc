@@ -82,9 +82,14 @@ bool HasVideoForDrain(const ReportedStream& reported) {
 std::vector<StreamId> BatchReplanner::SelectStreams(size_t batch_size) {
   std::vector<StreamId> ids;
   ExpectedLoads expected_loads;
-  scan_.VisitEntries(streams_, ledger_.now(), [&](StreamTableEntry& entry) {
+  const uint64_t change_count = ledger_.topology().availability_change_count();
+  if (std::exchange(availability_change_count_, change_count) != change_count) {
+    std::ranges::fill(streams_.replan_flags(), 1);
+  }
+  scan_.VisitFlaggedEntries(streams_, ledger_.now(), [&](StreamTableEntry& entry, uint8_t& flag) {
     if (!entry.is_cached) entry.fill_shortage_time = LedgerTime::max();
-    if (!entry.is_playing || ledger_.now() < entry.next_replan_time) return true;
+    flag = MayNeedReplan(entry) ? 1 : 0;
+    if (flag == 0 || ledger_.now() < entry.next_replan_time) return true;
     const bool should_move = entry.fill_shortage_time <= ledger_.now() ||
                              ShouldDrain(ledger_.topology(), entry.path.relay, *entry.stream) ||
                              ShouldMoveToCachingRelay(ledger_, streams_.cache(), entry) ||
@@ -104,6 +109,14 @@ std::vector<StreamId> BatchReplanner::SelectStreams(size_t batch_size) {
   std::ranges::sort(ids);
   ids.erase(std::unique(ids.begin(), ids.end()), ids.end());
   return ids;
+}
+
+bool BatchReplanner::MayNeedReplan(const StreamTableEntry& entry) const {
+  return entry.is_playing &&
+         (entry.is_degraded || entry.is_guest || entry.fill_shortage_time != LedgerTime::max() ||
+          entry.next_scene_upgrade_time != LedgerTime::max() ||
+          ledger_.topology().GetAvailability(entry.path.relay) == NodeAvailability::kDraining ||
+          (entry.uses_origin && streams_.cache().HasCopies(entry.title_version)));
 }
 
 bool BatchReplanner::MayUpgrade(const PlannedStream& stream, ExpectedLoads& expected_loads) {
@@ -267,6 +280,7 @@ bool BatchReplanner::TryReplaceCacheFill(ReportedStream& reported) {
   const LedgerTime now = ledger_.now();
   LedgerTime& shortage_time = streams_.GetEntry(stream.id).fill_shortage_time;
   shortage_time = std::min(shortage_time, now);
+  streams_.SetReplanFlag(streams_.GetEntry(stream.id));
   const auto move_to_origin = [&](Priority priority) {
     const PlacementFailure failure = LeaveCacheFill(placer_, stream, priority);
     if (!failure) reported.change = stream.MakePathChange(pb::CAUSE_CACHE_EVICTION);

@@ -4,6 +4,7 @@
 
 #include "admission/replanning/access_limits.h"
 #include "admission/replanning/renegotiator.h"
+#include "admission/replanning/stream_scan.h"
 #include "admission/replanning/upgrade_waiters.h"
 
 namespace wavelength {
@@ -30,6 +31,8 @@ class BatchReplanner {
   // The headroom of each link that the upgrades selected so far are expected to take.
   using ExpectedLoads = std::map<ResourceId, LoadUnits>;
 
+  // False if only a change of the stream, of a node or of the cache can make SelectStreams take it.
+  bool MayNeedReplan(const StreamTableEntry& entry) const;
   bool MayUpgrade(const PlannedStream& stream, ExpectedLoads& expected_loads);
   // `link` if it has capacity for `added_load`, or else that of another node with free capacity for
   // the stream.
@@ -57,6 +60,7 @@ class BatchReplanner {
   UpgradeWaiters upgrade_waiters_{ledger_, streams_.cache()};
   AccessLimits access_limits_{ledger_, streams_, placer_};
   StreamScan scan_;
+  uint64_t availability_change_count_ = 0;
 };
 
 }  // namespace wavelength

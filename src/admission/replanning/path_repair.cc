@@ -17,7 +17,6 @@ constexpr Duration kPausedWindowRetryInterval = 5s;
 constexpr size_t kMaxAttemptsPerCall = 64;
 // Checking a million streams twice a second takes a fifth of the thread. A large shard does so only
 // for kFastScanTime after a node's availability has changed or a stream has needed a repair.
-constexpr ptrdiff_t kSlowScanCountPerPeriod = 50'000;
 constexpr Duration kFastScanTime = 3s;
 
 void RefreshOrigins(const Topology& topology, PlannedStream& stream) {
@@ -78,7 +77,7 @@ PlacementFailure LeaveCacheFill(StreamPlacer& placer, const PlannedStream& strea
 void PathRepair::RepairPaths(size_t max_change_count, std::vector<StreamChange>& changes) {
   attempt_count_ = 0;
   const LedgerTime now = ledger_.now();
-  const ptrdiff_t scan_count = now < fast_scan_until_ ? PTRDIFF_MAX : kSlowScanCountPerPeriod;
+  const size_t scan_count = now < fast_scan_until_ ? SIZE_MAX : StreamScan::kSlowCountPerPeriod;
   const TitleRegistry* titles = topology_.titles();
   const uint64_t change_count =
       topology_.availability_change_count() + (titles ? titles->GetDamageChangeCount() : 0);
@@ -180,7 +179,10 @@ PathRepair::Repair PathRepair::RepairPath(StreamTableEntry& entry) {
     if (!entry.is_playing && !stream.reservation.cohort.is_whole()) return LeaveWindow(entry);
     // If a playing stream does not fit, BatchReplanner changes its schedule.
     const auto failure = LeaveCacheFill(placer_, stream, entry.is_playing ? kUrgent : kForced);
-    if (failure) entry.fill_shortage_time = std::min(entry.fill_shortage_time, ledger_.now());
+    if (failure) {
+      entry.fill_shortage_time = std::min(entry.fill_shortage_time, ledger_.now());
+      streams_.SetReplanFlag(entry);
+    }
     return CountAttempt(failure, pb::CAUSE_CACHE_EVICTION);
   }
   entry.fill_shortage_time = LedgerTime::max();

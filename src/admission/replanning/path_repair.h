@@ -3,6 +3,7 @@
 #include <set>
 
 #include "admission/placement/placement.h"
+#include "admission/replanning/stream_scan.h"
 
 namespace wavelength {
 
