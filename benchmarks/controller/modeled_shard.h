@@ -213,8 +213,8 @@ class ModeledShard final : public ControllerEffects {
   // A separate function, so that a profile shows the core's time apart from the model's.
   [[gnu::noinline]] Instant RunCore(std::vector<CoreQueue::Job>& jobs) {
     turn_cpu_time_ = ReadCpuTime();
-    queue_->RunTurn(jobs, flush_duration_, core_->HasLateFailovers(now), std::bind_front(RunJobs, std::cref(*core_)),
-                    [this] { return ReadTurnTime(); });
+    queue_->RunTurn(jobs, flush_duration_, core_->HasLateFailovers(now),
+                    std::bind_front(RunJobs, std::cref(*core_)), [this] { return ReadTurnTime(); });
     const Instant flush_time = ReadTurnTime();
     core_->Flush(flush_time, flush_time - Instant());
     flush_duration_ = ReadTurnTime() - flush_time;
@@ -238,7 +238,8 @@ class ModeledShard final : public ControllerEffects {
     });
   }
 
-  void SendCommand(ConnectionId connection, pb::NodeCommand& command, std::span<PlanSource> plans) override {
+  void SendCommand(ConnectionId connection, pb::NodeCommand& command,
+                   std::span<PlanSource> plans) override {
     commands_.push_back({connection - 1, command.SerializeAsString(), plans.size()});
     std::ranges::move(plans, std::back_inserter(plans_));
   }
@@ -261,11 +262,12 @@ class ModeledShard final : public ControllerEffects {
   }
 
   void DeliverCommand(size_t index, std::string data) {
-    Schedule(output_end_time_ - now + kBackboneDelay, [this, index, incarnation = incarnation_, data = std::move(data)] {
-      if (!nodes[index].is_alive || incarnation != incarnation_) return;
-      received_command_.ParseFromString(data);
-      SendNodeMessage(index, nodes[index].ExecuteCommand(received_command_, now));
-    });
+    Schedule(output_end_time_ - now + kBackboneDelay,
+             [this, index, incarnation = incarnation_, data = std::move(data)] {
+               if (!nodes[index].is_alive || incarnation != incarnation_) return;
+               received_command_.ParseFromString(data);
+               SendNodeMessage(index, nodes[index].ExecuteCommand(received_command_, now));
+             });
   }
 
   void AppendBatch(std::shared_ptr<const pb::LogBatch> batch) override {

@@ -22,8 +22,8 @@ class ControllerEffects {
   // Called exactly once for each call.
   virtual void SendReply(CallId call, StreamReply reply) = 0;
 
-  // Sends `command` with `plans` as its prepares, which the driver writes with a PlanEncoder. It may
-  // append them to `command`, or move them to another thread.
+  // Sends `command` with `plans` as its prepares, which the driver writes with a PlanEncoder. It
+  // may append them to `command`, or move them to another thread.
   virtual void SendCommand(ConnectionId connection, pb::NodeCommand& command,
                            std::span<PlanSource> plans) = 0;
 

@@ -103,7 +103,8 @@ Task<> CoreRunner::ServeNode(StreamSocket socket, NodeAuthorizer authorizer,
       [this](std::shared_ptr<const ReceivedNodeMessage> received) -> Status {
     CoreQueue::Job job{[this, &input = *received] {
                          if (input.message->has_hello()) {
-                           PostFunction(output_loop_.executor(), [this, id = input.connection, hello = input.message->hello()] {
+                           PostFunction(output_loop_.executor(), [this, id = input.connection,
+                                                                  hello = input.message->hello()] {
                              read_tokens_.AddConnection(id, hello);
                            });
                          }
@@ -186,17 +187,19 @@ void CoreRunner::PostOutput(std::vector<CoreQueue::Job> jobs) {
     unsent_plan_count_.wait(count);
   }
   unsent_plan_count_ += output_.plans.size();
-      TurnOutput output{std::exchange(output_.replied_calls, {}), output_.commands,
-                        output_.command_data,
-                        {std::move_iterator(output_.plans.begin()), std::move_iterator(output_.plans.end())},
-                        std::move(output_.command_suffix)};
-      output_.commands.clear();
-      output_.command_data.clear();
-      output_.plans.clear();
-      // The other thread wakes the receivers and frees the jobs' messages.
-      PostFunction(
-          output_loop_.executor(),
-          [this, jobs = std::move(jobs), output = std::move(output)] { DeliverOutput(output); });
+  TurnOutput output{
+      std::exchange(output_.replied_calls, {}),
+      output_.commands,
+      output_.command_data,
+      {std::move_iterator(output_.plans.begin()), std::move_iterator(output_.plans.end())},
+      std::move(output_.command_suffix)};
+  output_.commands.clear();
+  output_.command_data.clear();
+  output_.plans.clear();
+  // The other thread wakes the receivers and frees the jobs' messages.
+  PostFunction(output_loop_.executor(), [this, jobs = std::move(jobs), output = std::move(output)] {
+    DeliverOutput(output);
+  });
 }
 
 void CoreRunner::DeliverOutput(const TurnOutput& output) {
@@ -305,7 +308,8 @@ void CoreRunner::SendReply(CallId call, StreamReply reply) {
   pending_calls_.erase(pending);
 }
 
-void CoreRunner::SendCommand(ConnectionId connection, pb::NodeCommand& command, std::span<PlanSource> plans) {
+void CoreRunner::SendCommand(ConnectionId connection, pb::NodeCommand& command,
+                             std::span<PlanSource> plans) {
   const size_t offset = output_.command_data.size();
   command.AppendToString(&output_.command_data);
   output_.commands.push_back({connection, output_.command_data.size() - offset, plans.size()});

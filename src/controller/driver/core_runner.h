@@ -81,7 +81,8 @@ class CoreRunner final : ControllerEffects {
   void PushStoreResult(std::function<void()> handler);
 
   void SendReply(CallId call, StreamReply reply) override;
-  void SendCommand(ConnectionId connection, pb::NodeCommand& command, std::span<PlanSource> plans) override;
+  void SendCommand(ConnectionId connection, pb::NodeCommand& command,
+                   std::span<PlanSource> plans) override;
   void AppendBatch(std::shared_ptr<const pb::LogBatch> batch) override;
   void ReadBatches(uint64_t sequence) override;
   void PublishBatch(std::shared_ptr<const pb::LogBatch> batch) override;
@@ -111,7 +112,7 @@ class CoreRunner final : ControllerEffects {
   PlanEncoder plan_encoder_;
   pb::NodeCommand command_;  // Scratch space.
 
-  int verified_page_count_ = 0;    // Running VerifyTitles tasks. Used only by log_loop_.
+  int verified_page_count_ = 0;      // Running VerifyTitles tasks. Used only by log_loop_.
   EventLoop log_loop_{"log"};        // Runs the requests to the store.
   EventLoop output_loop_{"output"};  // Completes and delivers output_.
   std::jthread core_thread_;

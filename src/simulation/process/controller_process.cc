@@ -176,7 +176,8 @@ void ControllerProcess::SendReply(CallId call, StreamReply reply) {
   pending.mapped().handler(reply);
 }
 
-void ControllerProcess::SendCommand(ConnectionId connection, pb::NodeCommand& command, std::span<PlanSource> plans) {
+void ControllerProcess::SendCommand(ConnectionId connection, pb::NodeCommand& command,
+                                    std::span<PlanSource> plans) {
   plan_encoder_.AppendPlans(plans, command);
   for (const pb::StreamGeneration& commit : command.commits()) {
     CheckIsLogged("committed", commit.stream_id(), commit.generation());

@@ -47,7 +47,8 @@ class ControllerProcess final : public RequestingProcess, private ControllerEffe
   };
 
   void SendReply(CallId call, StreamReply reply) override;
-  void SendCommand(ConnectionId connection, pb::NodeCommand& command, std::span<PlanSource> plans) override;
+  void SendCommand(ConnectionId connection, pb::NodeCommand& command,
+                   std::span<PlanSource> plans) override;
   void AppendBatch(std::shared_ptr<const pb::LogBatch> batch) override;
   void ReadBatches(uint64_t sequence) override;
   void PublishBatch(std::shared_ptr<const pb::LogBatch> batch) override;

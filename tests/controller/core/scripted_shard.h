@@ -31,7 +31,8 @@ struct ScriptedNode {
 class ScriptedController final : public ControllerEffects {
  public:
   void SendReply(CallId call, StreamReply reply) override { replies[call] = std::move(reply); }
-  void SendCommand(ConnectionId connection, pb::NodeCommand& command, std::span<PlanSource> plans) override {
+  void SendCommand(ConnectionId connection, pb::NodeCommand& command,
+                   std::span<PlanSource> plans) override {
     plan_encoder.AppendPlans(plans, command);
     commands.emplace_back(connection, command);
   }
