@@ -118,7 +118,8 @@ class FullSizeRun {
                           .buffer_size = 4_MiB * (1 << random_.DrawIndex(3)),
                           .awaits_burst = true};
     shard.SendCall(play, region, [this, region, start_time = shard.now](const StreamReply& reply) {
-      if (reply.problem) return CountProblem("play", *reply.problem);
+      // The relays that fail are those of region 0.
+      if (reply.problem) return CountProblem(region == 0 ? "region_0_play" : "play", *reply.problem);
       ids_.push_back(reply.stream_id);
       if (reply.is_located) return play_latencies_.push_back(shard.now - start_time);
       SendFirstLocate(reply.stream_id, region, start_time);
@@ -214,6 +215,16 @@ void LoseRelays(benchmark::State& state, size_t relay_count) {
   run.MeasureEvent();
 }
 
+// Handshakes saturate the hosts of the remaining relays, whose measurements therefore rise slowly.
+void LoseRelaysBesideSlowProofs(benchmark::State& state) {
+  FullSizeRun run(state);
+  for (size_t i = 0; i < ModeledShard::kRelayCount; i += ModeledShard::kRegionCount) {
+    run.shard.nodes[ModeledShard::kOriginCount + i].proof_interval = 1s;
+  }
+  for (size_t i = 0; i < 10; ++i) run.KillRelay(i * ModeledShard::kRegionCount);
+  run.MeasureEvent();
+}
+
 // The streams play from their backup origins meanwhile; recovery_s ends with the last new plan.
 void LoseSite(benchmark::State& state) {
   FullSizeRun run(state);
@@ -251,6 +262,7 @@ void ConfigureCase(benchmark::internal::Benchmark* benchmark) {
 BENCHMARK(RunWithoutEvent)->Apply(ConfigureCase);
 BENCHMARK_CAPTURE(LoseRelays, ten, 10)->Apply(ConfigureCase);
 BENCHMARK_CAPTURE(LoseRelays, eighteen, 18)->Apply(ConfigureCase);
+BENCHMARK(LoseRelaysBesideSlowProofs)->Apply(ConfigureCase);
 BENCHMARK_CAPTURE(DelayAppends, by_150_ms, 150ms)->Apply(ConfigureCase);
 BENCHMARK_CAPTURE(DelayAppends, by_350_ms, 350ms)->Apply(ConfigureCase);
 BENCHMARK(LoseSite)->Apply(ConfigureCase);

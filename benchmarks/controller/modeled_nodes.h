@@ -77,7 +77,7 @@ class ModeledNode {
       for (const auto& [id, stream] : streams) add_report(pb::REPORT_PROGRESS, id);
     }
     if (now >= next_proof_time_) {
-      next_proof_time_ = now + kProofInterval;
+      next_proof_time_ = now + proof_interval;
       ProveDemand(std::exchange(egress_demand_bps_, command.egress_demand_bps()),
                   *capacity_.mutable_egress());
       ProveDemand(std::exchange(ingress_demand_bps_, command.ingress_demand_bps()),
@@ -92,10 +92,10 @@ class ModeledNode {
 
   const pb::NodeHello hello;
   bool is_alive = true;
+  Duration proof_interval = 240ms;
   boost::unordered_flat_map<StreamId, Stream> streams;
 
  private:
-  static constexpr Duration kProofInterval = 240ms;
   static constexpr Duration kScheduleHorizon = 2min;
 
   static Polyline DecodeSchedule(const pb::Polyline& encoded) {

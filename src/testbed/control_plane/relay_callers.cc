@@ -104,7 +104,12 @@ Task<> RelayCallers::FollowLeader(ControllerConfig controller,
     const Result<HttpResponse> response = co_await client.Send(url, request, options);
     const Result<boost::json::value> state =
         response && response->status == 200 ? ParseJson(response->body) : Error();
-    if (state && state->at("leader").as_string() == controller.name) {
+    // A former leader names itself until its replay of the log has reached its successor's claim.
+    uint64_t& newest_sequence = newest_sequences_[controller.shard];
+    const uint64_t sequence = state ? state->at("sequence").to_number<uint64_t>() : 0;
+    const bool is_current = state && sequence >= newest_sequence;
+    newest_sequence = std::max(newest_sequence, sequence);
+    if (is_current && state->at("leader").as_string() == controller.name) {
       for (size_t index = 0; index < config_.regions.size(); ++index) {
         if (config_.regions[index].shard != controller.shard) continue;
         for (const std::string& relay : relays_by_region_[index])

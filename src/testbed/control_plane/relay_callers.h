@@ -33,6 +33,7 @@ class RelayCallers {
   const ClusterConfig config_;
   std::map<std::string, CallGateway, std::less<>> gateways_;  // By relay.
   std::vector<std::vector<std::string>> relays_by_region_;
+  std::map<uint32_t, uint64_t> newest_sequences_;  // Of each shard's log. Used only by loop_.
   EventLoop loop_{"leaders"};
 };
 
