@@ -54,6 +54,7 @@ void CheckCapacity(const History& history, HistoryReport& report) {
   std::deque<SampledLedger> ledgers;
   // Equal times keep their order of insertion, and so each log keeps its own order.
   std::multimap<Duration, SampledLedger*> batches;
+  std::multimap<Duration, const SampledLedger*> log_ends;
   for (const std::vector<TimedBatch>& log : history.shard_logs) {
     SampledLedger& ledger =
         ledgers.emplace_back(log, history.cluster, titles, confirmations, report.violations);
@@ -62,7 +63,10 @@ void CheckCapacity(const History& history, HistoryReport& report) {
       time = std::max(time, entry.time);
       batches.emplace(time, &ledger);
     }
+    // The logs are saved after the run, so one that ends within it had no leader, and is complete.
+    log_ends.emplace(std::max(time, history.duration), &ledger);
   }
+  report.shard_sum_end = log_ends.empty() ? history.duration : log_ends.begin()->first;
 
   std::map<std::string, LinkChecker> links = CreateLinkCheckers(history, report);
   auto change = history.shaper_changes.begin();
@@ -73,6 +77,11 @@ void CheckCapacity(const History& history, HistoryReport& report) {
   };
   Duration end_time = history.duration;
   for (const auto& [time, ledger] : batches) {
+    for (; log_ends.begin()->first < time; log_ends.erase(log_ends.begin())) {
+      const auto [log_end, ended_ledger] = *log_ends.begin();
+      change_shapers_until(log_end);
+      for (auto& [name, link] : links) link.RemoveShard(*ended_ledger, log_end);
+    }
     change_shapers_until(time);
     for (const auto& [resource, resource_change] : ledger->ApplyNextBatch()) {
       for (const std::string* name : {&resource->name, &resource->disk_name}) {

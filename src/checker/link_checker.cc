@@ -44,6 +44,13 @@ void LinkChecker::UpdateShard(const SampledLedger& ledger, const SampledLedger::
   EvaluateState(time);
 }
 
+void LinkChecker::RemoveShard(const SampledLedger& ledger, Duration time) {
+  if (shard_resources_.erase(&ledger) == 0) return;
+  share_checker_.SetShare(&ledger, 0, time);
+  SumShards(time);
+  EvaluateState(time);
+}
+
 void LinkChecker::Finish(Duration time) {
   share_checker_.Finish();
   TimeMeasuredExcess(time);

@@ -15,6 +15,9 @@ class LinkChecker {
   // After a batch of `ledger` has changed `resource`.
   void UpdateShard(const SampledLedger& ledger, const SampledLedger::Resource& resource,
                    const SampledLedger::ResourceChange& change, Duration time);
+  // The saved log of `ledger` ends at `time`. Its shard counts as 0 from then on, which is a lower
+  // bound, so an excess of the other shards alone is still found.
+  void RemoveShard(const SampledLedger& ledger, Duration time);
   void Finish(Duration time);
 
  private:

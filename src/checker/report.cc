@@ -99,6 +99,7 @@ boost::json::object ConvertReportToJson(const HistoryReport& report) {
        {"max_drop_detection_s", ToSeconds(report.max_drop_detection)},
        {"max_overcommit_s", ToSeconds(report.max_overcommit)},
        {"max_measured_overcommit_s", ToSeconds(report.max_measured_overcommit)},
+       {"shard_sum_end_s", ToSeconds(report.shard_sum_end)},
        {"max_estimate_error", report.max_estimate_error},
        {"max_quality_removal_ratio", report.max_quality_removal_ratio},
        {"required_suspension_count", report.required_suspension_count},

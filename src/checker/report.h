@@ -121,6 +121,8 @@ struct HistoryReport {
   Duration max_drop_detection{};
   Duration max_overcommit{};
   Duration max_measured_overcommit{};  // Less what a concurrent failure adds to the bound.
+  // The end of the shortest log. Sums over the shards are complete until then.
+  Duration shard_sum_end{};
   double max_estimate_error = 0;
   double max_quality_removal_ratio = 0;
   int64_t required_suspension_count = 0;

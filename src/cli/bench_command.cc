@@ -24,8 +24,8 @@ void PrintSummary(const boost::json::object& report,
   for (const char* key :
        {"admitted_count", "queued_count", "refused_count", "min_playing_count",
         "min_top_rendition_count", "failover_count", "max_failover_s", "downgrade_count",
-        "max_overcommit_s", "max_measured_overcommit_s", "decision_p99_ms", "startup_p99_ms",
-        "seek_p99_ms", "byte_scale", "violation_count"}) {
+        "max_overcommit_s", "max_measured_overcommit_s", "shard_sum_end_s", "decision_p99_ms",
+        "startup_p99_ms", "seek_p99_ms", "byte_scale", "violation_count"}) {
     fmt::print("{:<24} {}\n", key, FormatJson(report.at(key)));
   }
   for (const char* key : {"first_violations", "crashes"}) {

@@ -202,6 +202,27 @@ class ShareTransferTest : public CapacityCheckerTest {
   }
 };
 
+TEST_F(CapacityCheckerTest, IgnoresTheShareOfAShardPastTheEndOfItsSavedLog) {
+  const Duration log_end = history.duration + 10s;
+  LogBatch(log_end);
+  history.shard_logs.emplace_back();
+  LogCapacity(log_end + 1s, kOrigin1, 9_Mbps).set_share_ppm(600'000);
+  EXPECT_THAT(CountViolations(), IsEmpty());
+  EXPECT_EQ(report.shard_sum_end, log_end);
+
+  history.shard_logs.emplace_back();
+  LogCapacity(log_end + 1s, kOrigin1, 9_Mbps).set_share_ppm(600'000);
+  EXPECT_THAT(DescribeViolations(), ElementsAre(HasSubstr("hold 1200000 millionths")));
+}
+
+TEST_F(CapacityCheckerTest, CatchesSharesThatExceedTheLinkAfterTheRunAndWithinEveryLog) {
+  LogBatch(history.duration + 10s);
+  history.shard_logs.emplace_back();
+  LogCapacity(history.duration + 9s, kOrigin1, 9_Mbps).set_share_ppm(1);
+  LogBatch(history.duration + 20s);
+  EXPECT_THAT(CountViolations(), IsOnly("overbooking"));
+}
+
 TEST_F(ShareTransferTest, CatchesAnyEarlyCreditOnOneMachine) {
   LogEarlyCredit(1us);
   EXPECT_THAT(CountViolations(), IsOnly("overbooking"));
