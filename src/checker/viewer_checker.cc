@@ -211,7 +211,10 @@ class PlayChecker {
   void HandleConnection(const ViewerEvent& event) {
     const ViewerEvent* previous_connection = std::exchange(connection_, &event);
     const auto uses_relay = [&](const AuditedState& state) { return state.relay == event.detail; };
-    if (!HasState(event.time - history_.max_read_delay - kFailoverBound, event.time, uses_relay)) {
+    // The relay accepted the request at some time between these two. A late network or viewer can
+    // delay the first frame until the stream has moved on.
+    const Duration request_time = event.time - std::max(event.latency, history_.max_read_delay);
+    if (!HasState(request_time - kFailoverBound, event.time, uses_relay)) {
       AddViolation(
           ViolationKind::kUnrecordedChange, event.time,
           fmt::format("was served by {}, which was not its relay in the log", event.detail));

@@ -35,6 +35,7 @@ enum class ViewerEventKind : uint8_t {
 
   // The first frame that is completed by a media connection's bytes: `value` is its index and
   // `detail` is the relay's name.
+  // `latency` counts from the media request, or is 0.
   kConnected,
   // The end of a connection that had kConnected: `value` is the last complete frame's index.
   kDisconnected,

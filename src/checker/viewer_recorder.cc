@@ -18,8 +18,12 @@ std::optional<ViewerEvent> ViewerRecorder::TranslateEvent(const ClientEvent& eve
     case ClientEventKind::kAdmitted:
     case ClientEventKind::kRefused:
       return MakeDecisionEvent(event);
-    case ClientEventKind::kMediaStarted:
-      return MakeEvent(kConnected, event.time, event.frame_index, event.stream->relay);
+    case ClientEventKind::kMediaStarted: {
+      ViewerEvent connection =
+          MakeEvent(kConnected, event.time, event.frame_index, event.stream->relay);
+      connection.latency = event.time - event.media_request_time;
+      return connection;
+    }
     case ClientEventKind::kMediaClosed:
       return MakeEvent(kDisconnected, event.time, event.frame_index - 1,
                        std::exchange(is_replanning_startup_, false) ? kReplanDetail : "");

@@ -37,7 +37,7 @@ inline constexpr const char* kFillerOption = "wavelength-filler";
 inline constexpr const char* kStreamHeader = "Wavelength-Stream";
 
 // A value of Connection, which no proxy passes on: the relay ends this media response when a PATCH
-// arrives on its connection, and then answers that.
+// or a locate with kWithMediaParameter arrives on its connection, and then answers that.
 inline constexpr const char* kPipeliningOption = "wavelength-pipelining";
 
 // The time, in microseconds, from the arrival of the call until it became a media request.

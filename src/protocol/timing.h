@@ -26,6 +26,9 @@ inline constexpr Duration kAmpleBufferTime = 2500ms;
 inline constexpr Duration kAmpleBufferWriteInterval = 1s;
 inline constexpr Duration kAmpleBufferSilenceTimeout = 1500ms;
 
+// After a relay's failure, a viewer gets its next frame within this time (P5).
+inline constexpr Duration kMaxFailoverTime = 3s;
+
 // A client without a media connection sends a heartbeat this often.
 inline constexpr Duration kViewerHeartbeatInterval = 3s;
 

@@ -239,6 +239,15 @@ TEST_F(ViewerCheckerTest, CatchesARelayThatServesAfterItWasReplaced) {
   EXPECT_THAT(CountViolations(), IsOnly("unrecorded_change"));
 }
 
+TEST_F(ViewerCheckerTest, JudgesAConnectionsRelayFromTheTimeOfItsRequest) {
+  AddEvent(19s, kDisconnected, 700);
+  LogStream(20s, 1, 4_Mbps, kRelay1);
+  AddEvent(25s, kConnected, 701, "relay-0").latency = 5500ms;
+  EXPECT_THAT(CountViolations(), IsEmpty());
+  history.viewer_events.back().latency = 1900ms;
+  EXPECT_THAT(CountViolations(), IsOnly("unrecorded_change"));
+}
+
 TEST_F(ViewerCheckerTest, RequiresASwitchToBeLoggedBeforeItPlays) {
   LogStream(30s, 1, 2_Mbps).mutable_reservation()->add_splices()->set_rendition(2);
   AddEvent(33s, kRenditionChanged, 2);

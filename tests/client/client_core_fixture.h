@@ -28,7 +28,9 @@ class ClientCoreTest : public testing::Test, public ClientEffects {
     calls.push_back({attempt, call, now});
   }
   void CancelMediaAttempts() override { cancelled_call_count = calls.size(); }
-  bool HasReachedRelay() const override { return has_reached_relay; }
+  AttemptProgress GetAttemptProgress() const override {
+    return {connected_attempt_count, has_reached_relay};
+  }
   void RefreshRelayList(const CallServer& server) override { relay_list_servers.push_back(server); }
   void PreconnectToRelay(const std::string& url) override { preconnected_urls.push_back(url); }
   void OpenMedia(const StreamReply&, Bytes offset) override { media_offset = offset; }
@@ -98,6 +100,7 @@ class ClientCoreTest : public testing::Test, public ClientEffects {
   std::map<ClientEventKind, std::vector<Duration>> event_times;
   std::vector<std::string> preconnected_urls;
   bool has_reached_relay = true;
+  size_t connected_attempt_count = 0;
   size_t cancelled_call_count = 0;  // The size of `calls` at the last CancelMediaAttempts.
   std::vector<CallServer> relay_list_servers;
   std::optional<ProblemReason> last_reason;

@@ -7,24 +7,62 @@ using enum ClientEventKind;
 using testing::ElementsAre;
 using testing::IsEmpty;
 
-TEST_F(ClientCoreTest, StallsAtTheMissedDeadlineAndAdoptsANewClock) {
-  StartPlayback(4);
-  for (int write_index = 0; write_index < 5; ++write_index) {
-    AdvanceClock(300ms);
-    DeliverFrames(4);
-    AdvanceClock(100ms);
+class StalledClientTest : public ClientCoreTest {
+ protected:
+  // Returns 100 ms after the missed deadline.
+  void SetUp() override {
+    StreamReply admission = MakeAdmission();
+    admission.frame_count *= 10;
+    admission.title_duration *= 10;
+    StartPlayback(4, admission);
+    for (int write_index = 0; write_index < 5; ++write_index) {
+      AdvanceClock(300ms);
+      DeliverFrames(4);
+      if (write_index == 0) SendReply({});  // To the question about the silence.
+      AdvanceClock(100ms);
+    }
+    AdvanceClock(500ms);
+    ASSERT_THAT(event_times[kStalled], ElementsAre(kStartupDelay + 2400ms));
   }
-  AdvanceClock(500ms);
-  EXPECT_THAT(event_times[kStalled], ElementsAre(kStartupDelay + 2400ms));
+
+  void PlayUntilStallReport() {
+    const Instant end_time = now + PlaybackReporter::kMaxStallReportDelay + 500ms;
+    const size_t call_count = calls.size();
+    while (calls.size() == call_count && now < end_time) {
+      DeliverFrames(1);
+      AdvanceClock(kFrameInterval);
+    }
+    ASSERT_EQ(GetLastCall().kind, StreamCallKind::kHeartbeat);
+    ASSERT_TRUE(GetLastCall().report);
+  }
+};
+
+TEST_F(StalledClientTest, ContinuesOnItsConnectionAndReportsTheStallWithoutAHedge) {
+  DeliverFrames(10);
+  EXPECT_TRUE(core.is_playing());
+  PlayUntilStallReport();
+  EXPECT_EQ(GetLastCall().report->stall_count, 1);
+  EXPECT_EQ(GetLastCall().report->stall_time, 100ms);
+  EXPECT_TRUE(calls.back().attempt.is_deferrable);
+  AdvanceClock(700ms);
+  EXPECT_EQ(calls.size(), 4);
+  EXPECT_THAT(event_times[kMediaClosed], IsEmpty());
+}
+
+TEST_F(StalledClientTest, AdoptsANewClockOnceItIsFarBehindTheRelays) {
+  for (int write_index = 0; write_index < 5; ++write_index) {
+    DeliverFrames(0);
+    AdvanceClock(500ms);
+  }
+  EXPECT_TRUE(media_offset);
   DeliverFrames(1);
   EXPECT_FALSE(GetLastCall().client_position->is_playing);
   EXPECT_EQ(GetLastCall().failed_relay, "");
   AcceptConnection(2200ms);
   DeliverFrames(10);
-  AdvanceClock(250ms);
-  ASSERT_EQ(GetLastCall().kind, StreamCallKind::kHeartbeat);
+  PlayUntilStallReport();
   EXPECT_EQ(GetLastCall().report->stall_count, 1);
-  EXPECT_EQ(GetLastCall().report->stall_time, 300ms);
+  EXPECT_EQ(GetLastCall().report->stall_time, 2800ms);
 }
 
 TEST_F(ClientCoreTest, RejectsARelayClockPastItsStoppedPosition) {

@@ -139,7 +139,88 @@ TEST_F(ClientRelayCallTest, AFailoverWaitsForTheQueueOfARelayThatItHasReached) {
   core.HandleMediaFailure(MediaFailure::kConnectionLost, now);
   const Instant failure_time = now;
   while (GetLastAttempt().server.is_relay()) AdvanceToNextCall();
+  EXPECT_EQ(now - failure_time, 2 * (150ms + 1s));
+}
+
+TEST_F(ClientRelayCallTest, AFailoverBeginsOnlyTwoEarlyHandshakesAtBusyRelays) {
+  StartRelayPlayback();
+  has_reached_relay = false;
+  core.HandleMediaFailure(MediaFailure::kConnectionLost, now);
+  const Instant failure_time = now;
+  connected_attempt_count = 1;
+  AdvanceToNextCall();
+  EXPECT_EQ(now - failure_time, 150ms);
+  connected_attempt_count = 2;
+  AdvanceToNextCall();
   EXPECT_EQ(now - failure_time, 2 * 150ms + 1s);
+}
+
+TEST_F(ClientRelayCallTest, ACallPastTheFailoverBoundHasOneHandshakeAtATime) {
+  StartRelayPlayback();
+  has_reached_relay = false;
+  connected_attempt_count = 2;
+  core.HandleMediaFailure(MediaFailure::kConnectionLost, now);
+  const CallAttempt first_attempt = GetLastAttempt();
+  AdvanceClock(4s);
+  const size_t call_count = calls.size();
+  connected_attempt_count = 1;
+  core.HandleCallFailure(first_attempt, "timeout", now);
+  AdvanceClock(4s);
+  EXPECT_EQ(calls.size(), call_count);
+  connected_attempt_count = 0;
+  AdvanceClock(1s);
+  EXPECT_GT(calls.size(), call_count);
+}
+
+TEST_F(ClientRelayCallTest, KeepsItsStreamWhileRelaysAcceptConnectionsButAnswerNone) {
+  StartRelayPlayback();
+  has_reached_relay = false;
+  size_t pending_index = calls.size();
+  core.HandleMediaFailure(MediaFailure::kConnectionLost, now);
+  const auto time_out_attempts = [&](Duration duration, bool accepts_connections) {
+    for (const Instant end_time = now + duration; now < end_time; AdvanceClock(100ms)) {
+      for (; pending_index < calls.size() &&
+             now >= calls[pending_index].time + calls[pending_index].attempt.timeout;
+           ++pending_index) {
+        core.HandleCallFailure(calls[pending_index].attempt, "timeout", now);
+      }
+      const bool is_at_relay = pending_index < calls.size() && GetLastAttempt().server.is_relay();
+      connected_attempt_count = accepts_connections && is_at_relay ? 1 : 0;
+    }
+  };
+  time_out_attempts(10min, /*accepts_connections=*/true);
+  EXPECT_THAT(event_times[kFailed], IsEmpty());
+  time_out_attempts(130s, /*accepts_connections=*/false);
+  EXPECT_EQ(event_times[kFailed].size(), 1);
+}
+
+TEST_F(ClientRelayCallTest, WaitsLongerForARelaysResponseOnceTheFailoverBoundCannotBeKept) {
+  StartRelayPlayback();
+  const StreamReply location{.relay = "relay-2", .relay_url = "https://relay-2"};
+  core.HandleMediaFailure(MediaFailure::kConnectionLost, now);
+  SendReply(location);
+  AdvanceClock(kRelaySilenceTimeout);
+  EXPECT_FALSE(media_offset);
+  AdvanceClock(200ms);
+  SendReply(location);
+  AdvanceClock(kMaxMediaResponseTimeout - 1ms);
+  EXPECT_TRUE(media_offset);
+  AdvanceClock(1ms);
+  EXPECT_FALSE(media_offset);
+}
+
+TEST_F(ClientRelayCallTest, DataEndsTheHedgesAndRetriesOfTheQuestionAboutASilence) {
+  StartRelayPlayback();
+  AdvanceToNextCall();
+  ASSERT_EQ(GetLastCall().kind, StreamCallKind::kHeartbeat);
+  EXPECT_FALSE(GetLastAttempt().is_deferrable);
+  const size_t call_count = calls.size();
+  for (int write_index = 0; write_index < 6; ++write_index) {
+    DeliverFrames(5);
+    if (write_index == 3) core.HandleCallFailure(GetLastAttempt(), "timeout", now);
+    AdvanceClock(500ms);
+  }
+  EXPECT_EQ(calls.size(), call_count);
 }
 
 TEST_F(ClientRelayCallTest, SendsEveryCallOfAStreamToItsRelay) {
@@ -177,6 +258,7 @@ TEST_F(ClientRelayCallTest, AsksTheBackupRelayAboutASilenceAndFailsOverToIt) {
 
 TEST_F(ClientRelayCallTest, DistantClientHedgesAFailoverOnlyAfterItsHandshakes) {
   ConnectDistantClient(*this, /*round_trip=*/60ms);
+  has_reached_relay = false;
   core.HandleMediaFailure(MediaFailure::kConnectionLost, now);
   const Instant failure_time = now;
   AdvanceToNextCall();

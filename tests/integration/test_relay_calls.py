@@ -166,7 +166,7 @@ def read_chunk(file):
     return file.read(int(file.readline(), 16) + 2)[:-2]
 
 
-def test_relay_ends_its_media_for_a_seek_or_a_pause_on_the_same_connection(start_relays):
+def test_relay_ends_its_media_for_a_seek_a_locate_or_a_pause_on_the_same_connection(start_relays):
     parts = urlsplit(wait_for_relays(start_relays())["relay-0"])
     with (socket.create_connection((parts.hostname, parts.port), timeout=30) as connection,
           connection.makefile("rb") as file):
@@ -187,7 +187,15 @@ def test_relay_ends_its_media_for_a_seek_or_a_pause_on_the_same_connection(start
             send_call("PATCH", path + "?with_media=1", {"position_s": position_s})
             while read_chunk(file):
                 pass
-            assert position_s - 10 < read_media_start()["position_s"] <= position_s
+            stream = read_media_start()
+            assert position_s - 10 < stream["position_s"] <= position_s
+        media_path = urlsplit(stream["media_url"]).path
+        connection.sendall(f"GET {media_path}?playing=0&with_media=1 HTTP/1.1\r\n"
+                           "Host: relay\r\n\r\n".encode())
+        while read_chunk(file):
+            pass
+        status, headers = read_response_header(file)
+        assert status == 200 and "Content-Location" in headers and read_chunk(file)
         send_call("PATCH", path, {"paused": True})
         while read_chunk(file):
             pass

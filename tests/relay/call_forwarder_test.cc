@@ -40,10 +40,10 @@ class CallForwarderTest : public testing::Test, public CallForwarderEffects {
   }
 
   // Answers the calls in flight.
-  void AnswerCalls(bool is_overloaded) {
+  void AnswerCalls(std::optional<ProblemReason> reason) {
     AdvanceTime(1ms);
     for (const auto& [id, index] : std::exchange(controllers_by_call_, {})) {
-      EXPECT_TRUE(forwarder_.HandleReply(index, id, is_overloaded, now_));
+      EXPECT_TRUE(forwarder_.HandleReply(index, id, reason, now_));
     }
   }
 
@@ -62,15 +62,51 @@ TEST_F(CallForwarderTest, MovesCallsToTheStandbyWhileTheLeaderDoesNotHearTheRela
   forwarder_.ExpireCalls(now_);
   const ForwardedCallId later_id = AddCalls(CallClass::kPlay);
   EXPECT_THAT(controllers_by_call_, ElementsAre(Pair(earlier_id, 0), Pair(later_id, 0)));
-  AnswerCalls(/*is_overloaded=*/false);
+  AnswerCalls(std::nullopt);
   const ForwardedCallId last_id = AddCalls(CallClass::kPlay);
   EXPECT_THAT(controllers_by_call_, ElementsAre(Pair(last_id, 1)));
+}
+
+class PlayThrottleTest : public CallForwarderTest {
+ protected:
+  // Offers 100 plays in one interval, and returns the number that reach the leader.
+  size_t OfferPlays(std::optional<ProblemReason> reason) {
+    AdvanceTime(PlayThrottle::kInterval);
+    AddCalls(CallClass::kPlay, 100);
+    const size_t forwarded_count = controllers_by_call_.size();
+    AnswerCalls(reason);
+    return forwarded_count;
+  }
+};
+
+TEST_F(PlayThrottleTest, ForwardsOnePlayInEachIntervalWithoutCpuTimeAndThenDoublesThat) {
+  for (const size_t expected_count : {100, 1, 1})
+    EXPECT_EQ(OfferPlays(ProblemReason::kNoCpuTime), expected_count);
+  EXPECT_EQ(refusals_.at(last_id_), ProblemReason::kNoCpuTime);
+  const ForwardedCallId failover_id = AddCalls(CallClass::kStream);
+  EXPECT_TRUE(controllers_by_call_.erase(failover_id));
+  for (const size_t expected_count : {1, 3, 7, 15, 31, 63, 100})
+    EXPECT_EQ(OfferPlays(std::nullopt), expected_count);
+}
+
+TEST_F(PlayThrottleTest, DoesNotLimitPlaysWhileHalfOfThemAreAdmitted) {
+  AddCalls(CallClass::kPlay, 10);
+  AnswerCalls(ProblemReason::kNoCpuTime);
+  AddCalls(CallClass::kPlay, 10);
+  AnswerCalls(std::nullopt);
+  EXPECT_EQ(OfferPlays(std::nullopt), 100);
+}
+
+TEST_F(PlayThrottleTest, ForgetsRefusalsAfterAnIntervalWithoutPlays) {
+  OfferPlays(ProblemReason::kNoCpuTime);
+  AdvanceTime(PlayThrottle::kInterval);
+  EXPECT_EQ(OfferPlays(std::nullopt), 100);
 }
 
 TEST_F(CallForwarderTest, StaysAtALeaderThatSendsNoCommandButAnswersCalls) {
   const ForwardedCallId answered_id = AddCalls(CallClass::kPlay);
   AddCalls(CallClass::kPlay);
-  EXPECT_TRUE(forwarder_.HandleReply(1, answered_id, /*is_overloaded=*/true, now_ + 500ms));
+  EXPECT_TRUE(forwarder_.HandleReply(1, answered_id, ProblemReason::kOverloaded, now_ + 500ms));
   forwarder_.ExpireCalls(now_ + 1s);
   EXPECT_THAT(cancellations_, IsEmpty());
 }
@@ -78,8 +114,8 @@ TEST_F(CallForwarderTest, StaysAtALeaderThatSendsNoCommandButAnswersCalls) {
 TEST_F(CallForwarderTest, SendsACallToTheLeaderAndAcceptsOneReply) {
   const ForwardedCallId id = AddCalls(CallClass::kPlay);
   EXPECT_THAT(controllers_by_call_, ElementsAre(Pair(id, 1)));
-  EXPECT_TRUE(forwarder_.HandleReply(1, id, false, now_));
-  EXPECT_FALSE(forwarder_.HandleReply(1, id, false, now_));
+  EXPECT_TRUE(forwarder_.HandleReply(1, id, std::nullopt, now_));
+  EXPECT_FALSE(forwarder_.HandleReply(1, id, std::nullopt, now_));
 }
 
 TEST_F(CallForwarderTest, RepeatsCallsAtANewLeaderAndDiscardsTheFormerLeadersReply) {
@@ -87,8 +123,8 @@ TEST_F(CallForwarderTest, RepeatsCallsAtANewLeaderAndDiscardsTheFormerLeadersRep
   forwarder_.HandleLeaderCommand(0, now_);
   EXPECT_THAT(cancellations_, ElementsAre(Pair(id, 1)));
   EXPECT_THAT(controllers_by_call_, ElementsAre(Pair(id, 0)));
-  EXPECT_FALSE(forwarder_.HandleReply(1, id, false, now_));
-  EXPECT_TRUE(forwarder_.HandleReply(0, id, false, now_));
+  EXPECT_FALSE(forwarder_.HandleReply(1, id, std::nullopt, now_));
+  EXPECT_TRUE(forwarder_.HandleReply(0, id, std::nullopt, now_));
 }
 
 TEST_F(CallForwarderTest, UsesTheStandbyWhileTheLeaderIsSilentOrDisconnected) {
@@ -137,11 +173,11 @@ TEST_F(CallForwarderTest, RefusesQueuedCallsAtTheirDeadlineAndNeverSendsRemovedO
 TEST_F(CallForwarderTest, SendsFewerPlaysWhileTheLeaderShedsThemAndMoreAfterwards) {
   AddCalls(CallClass::kPlay, 2000);
   const size_t initial_count = controllers_by_call_.size();
-  AnswerCalls(/*is_overloaded=*/true);
+  AnswerCalls(ProblemReason::kOverloaded);
   EXPECT_EQ(controllers_by_call_.size(), initial_count / 2);
-  for (int index = 0; index < 8; ++index) AnswerCalls(/*is_overloaded=*/true);
+  for (int index = 0; index < 8; ++index) AnswerCalls(ProblemReason::kOverloaded);
   EXPECT_EQ(controllers_by_call_.size(), 2);
-  for (int index = 0; index < 30; ++index) AnswerCalls(/*is_overloaded=*/false);
+  for (int index = 0; index < 30; ++index) AnswerCalls(std::nullopt);
   EXPECT_GT(controllers_by_call_.size(), 20);
 }
 

@@ -45,7 +45,8 @@ class BacklogModel {
    private:
     void SendCall(size_t, ForwardedCallId id) override {
       model_.SendToLeader([this, id](const StreamReply& reply) {
-        if (forwarder_.HandleReply(0, id, reply.problem.has_value(), model_.now())) {
+        const auto reason = reply.problem ? std::optional(reply.problem->reason) : std::nullopt;
+        if (forwarder_.HandleReply(0, id, reason, model_.now())) {
           handlers_.extract(id).mapped()(reply);
         }
       });
@@ -117,7 +118,7 @@ class BacklogModel {
         model_.admission_times.push_back(model_.clock.now());
       }
     }
-    bool HasReachedRelay() const override { return true; }
+    AttemptProgress GetAttemptProgress() const override { return {1, true}; }
     void RefreshRelayList(const CallServer&) override {}
     void PreconnectToRelay(const std::string&) override {}
     void OpenMedia(const StreamReply&, Bytes) override {}

@@ -9,6 +9,8 @@ namespace {
 constexpr size_t kMaxPendingAttemptCount = 3;
 // Three relays and two controllers, so that a failover outlasts the failure of any four of them.
 constexpr size_t kMaxPendingFailoverAttemptCount = 5;
+// One may be at a paused relay, and the other then keeps the failover's bound.
+constexpr size_t kMaxEarlyHandshakeCount = 2;
 // A relay sheds a call that has waited this long in its queue, so an overloaded relay answers
 // before any hedge but the first of a call is due.
 constexpr Duration kMaxRelayQueueTime = 1s;
@@ -41,15 +43,18 @@ void CallRetrier::CancelCall() {
   retry_server_.reset();
   last_refusal_.reset();
   last_shed_time_.reset();
+  last_busy_time_.reset();
   next_attempt_time_ = Instant::max();
   timeout_count_ = 0;
   is_next_attempt_hedge_ = is_next_hedge_early_ = has_hedged_ = has_failed_at_controller_ = false;
+  is_hedging_stopped_ = has_connected_ = false;
 }
 
-std::optional<CallAttempt> CallRetrier::TakeDueAttempt(Instant now, bool has_reached_relay) {
+std::optional<CallAttempt> CallRetrier::TakeDueAttempt(Instant now, AttemptProgress progress) {
   if (now < next_attempt_time_) return std::nullopt;
-  if (std::exchange(is_next_hedge_early_, false) && is_next_attempt_hedge_ && has_reached_relay) {
-    next_attempt_time_ += kMaxRelayQueueTime;
+  has_connected_ = has_connected_ || progress.connected_count > 0;
+  if (ShouldPostponeAttempt(now, progress)) {
+    next_attempt_time_ = now + kMaxRelayQueueTime;
     return std::nullopt;
   }
   next_attempt_time_ = Instant::max();
@@ -63,6 +68,18 @@ std::optional<CallAttempt> CallRetrier::TakeDueAttempt(Instant now, bool has_rea
   pending_attempts_.push_back({attempt.server, now + attempt.timeout});
   ScheduleHedge(now);
   return attempt;
+}
+
+// A relay that has accepted a connection is more often busy than paused, and then so is the next.
+bool CallRetrier::ShouldPostponeAttempt(Instant now, AttemptProgress progress) {
+  if (std::exchange(is_next_hedge_early_, false) && is_next_attempt_hedge_ &&
+      (progress.has_reached_relay || progress.connected_count >= kMaxEarlyHandshakeCount)) {
+    return true;
+  }
+  // No bound remains to be kept, so the call has one handshake at a time.
+  const bool needs_handshake = !retry_server_ || IsPending(*retry_server_);
+  return needs_handshake && progress.connected_count > 0 && long_poll_duration_ == 0s &&
+         now - start_time_ >= kMaxFailoverTime;
 }
 
 bool CallRetrier::IsPending(const CallServer& server) const {
@@ -86,6 +103,7 @@ std::optional<CallServer> CallRetrier::ChooseServer() {
 }
 
 void CallRetrier::ScheduleHedge(Instant now) {
+  if (is_hedging_stopped_) return;
   // A hedge of a shed call would add a handshake and a second request to the overload.
   if (retry_server_ && IsSheddingReason(last_refusal_->reason)) return;
   const bool is_at_relay = pending_attempts_.back().server.is_relay();
@@ -95,10 +113,16 @@ void CallRetrier::ScheduleHedge(Instant now) {
   const size_t max_count = is_failover ? kMaxPendingFailoverAttemptCount : kMaxPendingAttemptCount;
   if (pending_attempts_.size() >= std::min(servers_.size(), max_count)) return;
   is_next_attempt_hedge_ = true;
-  is_next_hedge_early_ = has_hedged_ && is_failover;
+  const bool is_server_alive = std::exchange(route_.is_first_server_alive, false) && is_at_relay;
+  // A relay that has left an earlier call unanswered may be cut off from the controllers.
+  const bool is_first_locate_hedge = !has_hedged_ && is_at_relay &&
+                                     kind_ == StreamCallKind::kLocate &&
+                                     route_.first_server_silence == 0s;
+  is_next_hedge_early_ =
+      !is_server_alive && (is_first_locate_hedge || (has_hedged_ && is_failover));
   // No viewer waits for a stop, and the stops at the end of a premiere fill the relays' queues.
-  const bool outlasts_queue =
-      (has_hedged_ && !is_next_hedge_early_) || (is_at_relay && kind_ == StreamCallKind::kStop);
+  const bool outlasts_queue = is_server_alive || (has_hedged_ && !is_failover) ||
+                              (is_at_relay && kind_ == StreamCallKind::kStop);
   next_attempt_time_ = now + long_poll_duration_ +
                        (is_failover ? timeouts_.GetFailoverHedgeDelay()
                                     : timeouts_.GetCallHedgeDelay(*kind_, is_at_relay)) +
@@ -110,7 +134,10 @@ void CallRetrier::ScheduleHedge(Instant now) {
 void CallRetrier::FailAttempt(const CallAttempt& attempt, const Problem& problem, Instant now) {
   const auto pending =
       std::ranges::find(pending_attempts_, attempt.server, &PendingAttempt::server);
-  if (now >= pending->deadline) ++timeout_count_;
+  if (now >= pending->deadline) {
+    ++timeout_count_;
+    if (attempt.server.is_relay() && std::exchange(has_connected_, false)) last_busy_time_ = now;
+  }
   pending_attempts_.erase(pending);
   const bool is_refusal = problem.reason != ProblemReason::kNotLeader;
   if (is_refusal) last_refusal_ = problem;
@@ -128,6 +155,11 @@ void CallRetrier::FailAttempt(const CallAttempt& attempt, const Problem& problem
 void CallRetrier::CancelRetry() {
   next_attempt_time_ = Instant::max();
   retry_server_.reset();
+}
+
+void CallRetrier::StopHedging() {
+  is_hedging_stopped_ = true;
+  if (is_next_attempt_hedge_ && !pending_attempts_.empty()) next_attempt_time_ = Instant::max();
 }
 
 void CallRetrier::CompleteCall(const CallAttempt& attempt, Instant now) {

@@ -25,8 +25,8 @@ class CallRetrier {
                  Duration long_poll_duration);
   void CancelCall();
 
-  // Returns the attempt that is due, if any. `has_reached_relay` is as in ClientEffects.
-  std::optional<CallAttempt> TakeDueAttempt(Instant now, bool has_reached_relay);
+  // Returns the attempt that is due, if any.
+  std::optional<CallAttempt> TakeDueAttempt(Instant now, AttemptProgress progress);
 
   bool IsCurrent(const CallAttempt& attempt) const {
     return kind_ && attempt.sequence == sequence_;
@@ -39,6 +39,8 @@ class CallRetrier {
   void RepeatCall(const CallAttempt& attempt, const Problem& problem, Instant now);
   // No attempt becomes due until a pending one fails.
   void CancelRetry();
+  // From now on, only a failure leads to another attempt of the call.
+  void StopHedging();
 
   std::optional<StreamCallKind> kind() const { return kind_; }
   Duration long_poll_duration() const { return long_poll_duration_; }
@@ -51,6 +53,8 @@ class CallRetrier {
   const std::optional<Problem>& last_refusal() const { return last_refusal_; }
   // When the call last got a reason for which IsSheddingReason holds.
   std::optional<Instant> last_shed_time() const { return last_shed_time_; }
+  // When an attempt last timed out although a relay had accepted a connection of the call.
+  std::optional<Instant> last_busy_time() const { return last_busy_time_; }
   bool has_timed_out() const { return timeout_count_ > 0; }
   bool has_failed_at_controller() const { return has_failed_at_controller_; }
 
@@ -60,6 +64,7 @@ class CallRetrier {
     Instant deadline;
   };
 
+  bool ShouldPostponeAttempt(Instant now, AttemptProgress progress);
   std::optional<CallServer> ChooseServer();
   void ScheduleHedge(Instant now);
 
@@ -80,6 +85,7 @@ class CallRetrier {
   std::optional<CallServer> retry_server_;
   std::optional<Problem> last_refusal_;
   std::optional<Instant> last_shed_time_;
+  std::optional<Instant> last_busy_time_;
   Instant start_time_;
   Duration long_poll_duration_{};
   Instant next_attempt_time_ = Instant::max();
@@ -87,6 +93,8 @@ class CallRetrier {
   bool is_next_attempt_hedge_ = false;
   bool has_hedged_ = false;
   bool is_next_hedge_early_ = false;  // It is postponed if a relay has proved to be alive.
+  bool is_hedging_stopped_ = false;
+  bool has_connected_ = false;  // To a relay, since the last timeout at one.
   bool has_failed_at_controller_ = false;
 };
 

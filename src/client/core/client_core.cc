@@ -26,9 +26,9 @@ static_assert(kRelayHeartbeatInterval > kViewerHeartbeatInterval &&
 // A long startup runs at the floor rate, and a new plan shortens it if capacity has become free.
 constexpr Duration kStartupReplanInterval = 3s;
 
-// For this long after a locate call, a client that lacks video waits for it on its connection.
-// Another call and another connection would exceed the bound of a failover.
-constexpr Duration kRebufferTimeout = kFailoverGuardTime;
+// A client that lacks video waits for it on its connection, until the relay's clock leads its own
+// by this much. That lead is guard time, and a new plan would add no more.
+constexpr Duration kMaxRelayClockLead = kFailoverGuardTime;
 
 // While the next plan waits for space in a full buffer, its relay sends a byte every 0.4 s as a
 // keepalive. A client that limits its reads leaves space for 25 s of those.
@@ -71,7 +71,8 @@ ClientCore::ClientCore(StreamCall request, ServerDirectory& servers, ClientEffec
       playout_(request.buffer_size, *this),
       servers_(servers),
       retrier_(servers, timeouts_, seed),
-      request_(std::move(request)) {
+      request_(std::move(request)),
+      reporter_(~seed) {
   request_.awaits_burst = true;
 }
 
@@ -94,6 +95,7 @@ void ClientCore::Resume(Instant now) {
   if (playout_.is_complete()) {
     playout_.StartClock(buffer().position(), now);
   } else {
+    media_time_ = now;
     LocateStream(now);
     PreconnectToRelay(stream_->relay_url);
   }
@@ -178,10 +180,17 @@ void ClientCore::ConnectToRelay(const StreamReply& location, Instant now) {
   stream_->relay_url = location.relay_url;
   stream_->backup_relay_url = location.backup_relay_url;
   EnterPhase(Phase::kConnecting, now);
-  silence_deadline_ =
-      now + (returns_to_failed_relay ? timeouts_.GetReturnTimeout()
-                                     : timeouts_.GetSilenceTimeout(/*has_ample_buffer=*/false));
+  silence_deadline_ = now + ChooseResponseTimeout(returns_to_failed_relay, now);
   effects_.OpenMedia(location, buffer().received_offset());
+}
+
+// A short timeout serves only the bound of a failover. Past that, it would discard the handshake
+// with a busy relay, which has just confirmed the plan, for one with another busy relay.
+Duration ClientCore::ChooseResponseTimeout(bool returns_to_failed_relay, Instant now) const {
+  if (returns_to_failed_relay) return timeouts_.GetReturnTimeout();
+  const Duration timeout = timeouts_.GetSilenceTimeout(/*has_ample_buffer=*/false);
+  if (now - media_time_ < kMaxFailoverTime - kRelaySilenceTimeout) return timeout;
+  return std::max(timeout, kMaxMediaResponseTimeout);
 }
 
 void ClientCore::HandleDecision(Instant now) {
@@ -244,8 +253,14 @@ bool ClientCore::HasCallExpired(StreamCallKind kind, Instant now) const {
   }
   // No viewer waits for an idle client's call, and its relay heartbeats keep the stream.
   if (phase_ == Phase::kIdle) return false;
-  // A server that sheds a call is alive, and has not decided about the stream.
-  return now - shed_time.value_or(retrier_.start_time()) >=
+  // The question about a silence is obsolete once data has arrived.
+  if (phase_ == Phase::kReceiving && now < overdue_time_ &&
+      (!call_report_ || call_report_->stall_count == 0)) {
+    return true;
+  }
+  // A server that sheds a call, or lacks the time for its handshake, is alive and has not decided
+  // about the stream.
+  return now - std::max(shed_time, retrier_.last_busy_time()).value_or(retrier_.start_time()) >=
          kStreamRetryTimeout + (is_queued() ? stream_->wait : 0s);
 }
 
@@ -278,6 +293,7 @@ void ClientCore::HandleMediaResponse(Duration relay_clock, Instant request_time,
   playout_.StallIfAheadOfRelay(relay_clock, request_time);
   playout_.set_start_lead(timeouts_.GetStartLead());
   playout_.set_burst_end_offset(burst_end_offset);
+  media_request_time_ = request_time;
   relay_clock_zero_ = request_time - relay_clock;
   if (!playout_.is_clock_running()) {
     // The plan assumes that this client has kept playing, and a stall since the locate call does
@@ -320,6 +336,8 @@ void ClientCore::HandleMediaData(Bytes size, std::span<const ParsedFrame> frames
       frames.empty() ? buffer().last_frame_time().value_or(0s) : frames.back().decode_time);
   const bool has_ample_buffer = buffered_end - buffer().position() >= kAmpleBufferTime;
   RestartSilenceTimer(has_ample_buffer, now);
+  media_time_ = now;
+  if (retrier_.kind()) retrier_.StopHedging();
   received_rendition_ = rendition;
   if (!frames.empty() && !playout_.is_connected()) {
     playout_.set_connected(true);
@@ -336,10 +354,14 @@ void ClientCore::HandleMediaData(Bytes size, std::span<const ParsedFrame> frames
 }
 
 void ClientCore::RestartClockIfBuffered(Instant now) {
-  // The new plan has more guard time.
-  if (now > locate_time_ + kRebufferTimeout) return ReconnectMedia(now);
+  const Duration relay_clock_lead = now - relay_clock_zero_ - buffer().position();
+  // Another call so soon after a locate would exceed the bound of a failover.
+  if (relay_clock_lead > kMaxRelayClockLead && now > locate_time_ + kFailoverGuardTime) {
+    is_relay_alive_ = true;
+    return ReconnectMedia(now);
+  }
   if (!playout_.HasStartLead()) return;
-  is_behind_relay_ = now - relay_clock_zero_ - buffer().position() > kClockTolerance;
+  is_behind_relay_ = relay_clock_lead > kClockTolerance;
   playout_.StartClock(buffer().position(), now);
   AdvancePlayout(now);
 }
@@ -387,6 +409,10 @@ void ClientCore::HandleTimer(Instant now) {
       effects_.PreconnectToRelay(stream_->backup_relay_url);
     }
   }
+  if (now >= GetStallReportTime()) {
+    BeginCall(StreamCallKind::kHeartbeat, now);
+    retrier_.StopHedging();
+  }
   if (relay_heartbeat_time_ && now >= *relay_heartbeat_time_) {
     relay_heartbeat_time_ = now + kRelayHeartbeatInterval;
     effects_.SendRelayHeartbeat();
@@ -394,11 +420,17 @@ void ClientCore::HandleTimer(Instant now) {
   SendDueAttempt(now);
 }
 
+Instant ClientCore::GetStallReportTime() const {
+  const bool can_report = phase_ == Phase::kReceiving && is_playing() && !retrier_.kind();
+  return can_report ? reporter_.stall_report_time() : Instant::max();
+}
+
 Instant ClientCore::GetNextDeadline() const {
   const Instant silence_deadline = has_connection() ? silence_deadline_ : Instant::max();
   return std::min({silence_deadline, silence_query_time_, playout_.GetNextDeadline(),
                    retrier_.next_attempt_time(), relay_heartbeat_time_.value_or(Instant::max()),
-                   deferred_reply_ ? deferred_reply_->deadline : Instant::max()});
+                   deferred_reply_ ? deferred_reply_->deadline : Instant::max(),
+                   GetStallReportTime()});
 }
 
 Bytes ClientCore::GetFreeSpace() const {
@@ -411,16 +443,13 @@ void ClientCore::HandlePlayoutEvent(ClientEventKind kind, Instant time) { Report
 void ClientCore::ReportEvent(ClientEventKind kind, Instant time, const Problem* problem) {
   reporter_.RecordEvent(kind, time);
   effects_.ReportEvent({kind, time, buffer().rendition(), buffer().next_frame_index(),
-                        stream_ ? &*stream_ : nullptr, problem});
+                        stream_ ? &*stream_ : nullptr, problem, media_request_time_});
 }
 
 void ClientCore::AdvancePlayout(Instant now) {
   if (!playout_.is_clock_running()) return;
   playout_.AdvanceClock(now);
-  if (playout_.has_ended()) return FinishPlayback(kEnded, now);
-  if (phase_ == Phase::kReceiving && reporter_.has_unreported_stall() && !retrier_.kind()) {
-    BeginCall(StreamCallKind::kHeartbeat, now);
-  }
+  if (playout_.has_ended()) FinishPlayback(kEnded, now);
 }
 
 void ClientCore::BeginCall(StreamCallKind kind, Instant now, Duration delay) {
@@ -432,6 +461,7 @@ void ClientCore::BeginCall(StreamCallKind kind, Instant now, Duration delay) {
   // Only the first hedge of a final poll precedes wait_s (P6), and the leader may hear no relay.
   route.defers_second_relay = kind == StreamCallKind::kGet && is_answer_due;
   route.first_server_silence = std::exchange(backup_silence_, 0s);
+  route.is_first_server_alive |= std::exchange(is_relay_alive_, false);
   retrier_.BeginCall(kind, std::move(route), now + delay,
                      kind == StreamCallKind::kGet ? poll_duration : 0s);
   SendDueAttempt(now);
@@ -473,14 +503,18 @@ CallRoute ClientCore::ChooseRoute(StreamCallKind kind) const {
   if (route.is_stream_relay_suspect && has_silence_reply_ && retrier_.last_server()->is_relay() &&
       retrier_.last_server()->relay_url != stream_->relay_url) {
     route.first_server = retrier_.last_server();
+    route.is_first_server_alive = true;
   }
   return route;
 }
 
 void ClientCore::SendDueAttempt(Instant now) {
-  std::optional<CallAttempt> attempt = retrier_.TakeDueAttempt(now, effects_.HasReachedRelay());
+  std::optional<CallAttempt> attempt = retrier_.TakeDueAttempt(now, effects_.GetAttemptProgress());
   if (!attempt) return;
   attempt->requests_media = attempt->server.is_relay() && RequestsMedia(*retrier_.kind());
+  attempt->is_deferrable = retrier_.kind() == StreamCallKind::kPlay ||
+                           retrier_.kind() == StreamCallKind::kStop ||
+                           (phase_ == Phase::kReceiving && now < overdue_time_);
   const bool carries_report =
       retrier_.kind() == StreamCallKind::kHeartbeat || retrier_.kind() == StreamCallKind::kStop;
   if (carries_report && !call_report_) call_report_ = reporter_.TakeReport();
@@ -517,6 +551,7 @@ void ClientCore::BeginPlayback(Instant now) {
   playout_.BeginPlayback(*stream_);
   received_rendition_.reset();
   reconnect_count_ = 0;
+  media_time_ = now;
   effects_.BeginPlayback(*stream_);
   if (is_pause_requested_) return BeginPause(now);
   if (!stream_->is_located) return LocateStream(now);

@@ -66,6 +66,8 @@ class ClientCore final : private PlayoutListener {
   bool is_behind_relay() const {
     return phase_ == Phase::kReceiving && (is_behind_relay_ || !is_clock_running());
   }
+  // The response can make is_behind_relay() true for the bytes that follow it.
+  bool awaits_media_response() const { return phase_ == Phase::kConnecting; }
   bool is_clock_running() const { return playout_.is_clock_running(); }
   bool is_paused() const { return is_pause_requested_; }
   bool is_queued() const { return phase_ == Phase::kQueued; }
@@ -117,6 +119,8 @@ class ClientCore final : private PlayoutListener {
   void LocateStream(Instant now, Duration delay = {});
   void PreconnectToRelay(const std::string& relay_url);
   void ConnectToRelay(const StreamReply& location, Instant now);
+  Duration ChooseResponseTimeout(bool returns_to_failed_relay, Instant now) const;
+  Instant GetStallReportTime() const;
   void RestartSilenceTimer(bool has_ample_buffer, Instant now);
   void HandleSilenceReply(const StreamReply& reply, Instant now);
   void RestartClockIfBuffered(Instant now);
@@ -134,6 +138,7 @@ class ClientCore final : private PlayoutListener {
   Phase phase_ = Phase::kRequesting;
   Playout playout_;
   Instant locate_time_;
+  Instant media_time_;  // Of the last byte, or of the last command that needs a new connection.
   Instant silence_deadline_;                     // Of the media connection.
   Instant overdue_time_;                         // Of its next write.
   Instant silence_query_time_ = Instant::max();  // When to ask the leader about the silence.
@@ -142,12 +147,14 @@ class ClientCore final : private PlayoutListener {
   std::optional<int> received_rendition_;
   // Since the last frame that arrived on a connection's clock.
   size_t reconnect_count_ = 0;
+  Instant media_request_time_;
   Instant relay_clock_zero_;  // The earliest time at which the relay's clock can have read 0.
   bool is_behind_relay_ = false;
   bool has_relay_failed_ = false;
   bool has_silence_reply_ = false;  // A server has answered since the media became overdue.
   // For the next call: how long the backup relay has not answered the question about a silence.
   Duration backup_silence_{};
+  bool is_relay_alive_ = false;  // For the next call: data has just arrived.
   bool is_suspended_ = false;
 
   bool is_pause_requested_ = false;

@@ -46,6 +46,7 @@ struct ClientEvent {
   uint32_t frame_index = 0;             // The next frame to be received.
   const StreamReply* stream = nullptr;  // The newest successful reply, if there is one.
   const Problem* problem = nullptr;     // kRefused and kFailed.
+  Instant media_request_time;           // Of the latest media response.
 };
 
 // One transmission of a StreamCall.
@@ -55,11 +56,26 @@ struct CallAttempt {
   Duration timeout{};
   // If true, a relay that the reply names sends the media on the attempt's connection.
   bool requests_media = false;
+  // If true, no playing viewer stalls while its handshake waits.
+  bool is_deferrable = false;
+};
+
+// How far the pending attempts with requests_media have come.
+struct AttemptProgress {
+  // Those with a TCP connection. Each costs its relay a handshake, but proves nothing, because the
+  // kernel of a paused relay accepts connections.
+  size_t connected_count = 0;
+  // Whether one has completed the TLS handshake of a new connection.
+  bool has_reached_relay = false;
 };
 
 // A connection from PreconnectToRelay is replaced if it is unused at this age. Its relay may have
 // been unreachable for a part of that time, and a late handshake would count as a new failure.
 inline constexpr Duration kMaxPreconnectionAge = kRelaySilenceTimeout;
+
+// The longest wait for the response to a media request, with its handshakes.
+inline constexpr Duration kMaxMediaResponseTimeout = 4s;
+static_assert(2 * kMaxMediaResponseTimeout < kVanishTimeout);
 
 // The actions of a ClientCore. No method may call back into the core.
 class ClientEffects {
@@ -71,9 +87,7 @@ class ClientEffects {
   // Resets the connections of the unanswered attempts with requests_media, so that none of them
   // takes the stream from a later connection. The driver need not answer them.
   virtual void CancelMediaAttempts() = 0;
-  // Whether a pending attempt with requests_media has completed the TLS handshake of a new
-  // connection. TCP's proves nothing, because the kernel of a paused relay completes it.
-  virtual bool HasReachedRelay() const = 0;
+  virtual AttemptProgress GetAttemptProgress() const = 0;
   // Asks `server` for the relays of the viewer's region, and stores them in the ServerDirectory.
   virtual void RefreshRelayList(const CallServer& server) = 0;
   // Starts a connection for the next OpenMedia or call that is for the relay at `relay_url`.

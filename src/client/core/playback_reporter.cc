@@ -1,5 +1,7 @@
 #include "client/core/playback_reporter.h"
 
+#include <utility>
+
 namespace wavelength {
 
 void PlaybackReporter::RecordEvent(ClientEventKind kind, Instant time) {
@@ -13,10 +15,17 @@ void PlaybackReporter::RecordEvent(ClientEventKind kind, Instant time) {
       kind == kPlaybackStarted || kind == kPaused || kind == kSeekStarted || IsLastEvent(kind);
   if (ends_stall && stall_begin_time_) {
     PlaybackReport& report = GetOrCreateReport();
-    ++report.stall_count;
+    if (++report.stall_count == 1) {
+      stall_report_time_ = time + Duration(random_.DrawIndex(kMaxStallReportDelay.count()));
+    }
     report.stall_time += time - *stall_begin_time_;
     stall_begin_time_.reset();
   }
+}
+
+std::optional<PlaybackReport> PlaybackReporter::TakeReport() {
+  stall_report_time_ = Instant::max();
+  return std::exchange(report_, std::nullopt);
 }
 
 }  // namespace wavelength

@@ -7,8 +7,8 @@
 namespace wavelength {
 namespace {
 
-// The bound of a failover (P5). Retries within it ignore Retry-After, whose unit is a second.
-constexpr Duration kFastRetryPeriod = 3s;
+// Retries within it ignore Retry-After, whose unit is a second.
+constexpr Duration kFastRetryPeriod = kMaxFailoverTime;
 // A server that sheds calls, or a region without relays, gets only this many fast retries.
 constexpr int kMaxFastShedRetryCount = 2;
 // A suspended stream waits for capacity or for a cache fill, which no earlier retry would find.

@@ -47,6 +47,8 @@ struct CallRoute {
   std::string backup_relay_url;
   bool is_stream_relay_suspect = false;  // It has failed or is silent, so it follows all others.
   bool defers_second_relay = false;      // It follows the controllers.
+  // The first server has just sent data or a reply, so its first hedge waits like a later one.
+  bool is_first_server_alive = false;
   // How long the first server has left an earlier call unanswered. The first hedge is that much
   // earlier.
   Duration first_server_silence{};

@@ -47,6 +47,11 @@ void RelayCall::Start(MediaConnection media, Duration timeout, Handler handler) 
   StartTimer(timeout);
 }
 
+std::shared_ptr<RelayConnector> RelayCall::ReleaseConnector() {
+  connector_->AwaitConnection(nullptr);
+  return std::move(connector_);
+}
+
 void RelayCall::StartTimer(Duration timeout) {
   timer_.expires_after(timeout);
   timer_.async_wait([call = weak_from_this()](const boost::system::error_code& error) {

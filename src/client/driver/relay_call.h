@@ -34,10 +34,16 @@ class RelayCall final : public std::enable_shared_from_this<RelayCall>, private 
 
   // Calls `handler` once within `timeout`, never from within this call. It may destroy this object.
   void Start(std::shared_ptr<RelayConnector> connector, Duration timeout, Handler handler);
-  // False for a connection that has carried an earlier call, since its relay may have failed.
-  bool has_completed_tls_handshake() const { return socket_ && is_https_ && is_new_connection_; }
   // The same on a connection that accepts pipelining. The rest of its media is discarded.
   void Start(MediaConnection media, Duration timeout, Handler handler);
+
+  bool is_in_tls_handshake() const { return connector_ && connector_->is_in_tls_handshake(); }
+  // Both are false for a connection that has carried an earlier call, since its relay may have
+  // failed.
+  bool is_connected() const { return is_in_tls_handshake() || (socket_ && is_new_connection_); }
+  bool has_completed_tls_handshake() const { return socket_ && is_https_ && is_new_connection_; }
+  // Requires is_in_tls_handshake(). This object must then be destroyed.
+  std::shared_ptr<RelayConnector> ReleaseConnector();
 
  private:
   void StartTimer(Duration timeout);

@@ -19,7 +19,7 @@ class RelayConnector : public std::enable_shared_from_this<RelayConnector> {
   using Handler = std::function<void(Result<StreamSocket> socket)>;
 
   // Outlasts the ClientCore's own timeout of a media connection, which starts with the redirect.
-  static constexpr Duration kMediaConnectTimeout = kMaxPreconnectionAge + kRelaySilenceTimeout;
+  static constexpr Duration kMediaConnectTimeout = kMaxPreconnectionAge + kMaxMediaResponseTimeout;
 
   // `syn_timeout` is that of ConnectTcp; see journal/failover-time.md. The default `urgency` is for
   // a viewer that has a stream.
@@ -36,9 +36,10 @@ class RelayConnector : public std::enable_shared_from_this<RelayConnector> {
   // nor been closed by it.
   bool IsUsableFor(const UrlParts& url, Duration max_age = kMaxPreconnectionAge) const;
   // Passes the outcome to `handler`, never from within this call.
-  // At most one call. `handler` may destroy this object.
+  // It replaces a handler that has not been called, and may be null or destroy this object.
   void AwaitConnection(Handler handler);
   bool is_adopted() const { return is_adopted_; }
+  bool is_in_tls_handshake() const { return static_cast<bool>(handshake_socket_); }
 
  private:
   RelayConnector(Executor executor, UrlParts url);

@@ -101,16 +101,16 @@ void StreamClient::SendRelayCall(const CallAttempt& attempt, const StreamCall& c
       self->ScheduleTimer();
     }
   };
-  if (request.method == "PATCH" && closed_media_ && closed_media_->accepts_pipelining() &&
+  const bool can_pipeline =
+      request.method == "PATCH" || (call.kind == StreamCallKind::kLocate && attempt.requests_media);
+  if (can_pipeline && closed_media_ && closed_media_->accepts_pipelining() &&
       SplitUrlOrEmpty(media_location_).address == url.address) {
     return relay_call->Start(*std::exchange(closed_media_, std::nullopt), attempt.timeout,
                              std::move(handler));
   }
   std::shared_ptr<RelayConnector> connector = TakeIdleConnection(url, kMaxIdleConnectionAge);
   if (!connector) {
-    // No playing viewer stalls while the handshake of a play or a stop waits.
-    const bool is_deferrable =
-        call.kind == StreamCallKind::kPlay || call.kind == StreamCallKind::kStop;
+    const bool is_deferrable = attempt.is_deferrable;
     connector = RelayConnector::Start(
         context_.loop.executor(), url, is_deferrable ? ticket_tls_ : context_.access.tls,
         core_.timeouts().GetConnectHedgeDelay(), attempt.timeout,
@@ -178,14 +178,23 @@ void StreamClient::HandleResponse(const CallAttempt& attempt,
 }
 
 void StreamClient::CancelMediaAttempts() {
-  std::erase_if(relay_calls_,
-                [](const PendingRelayCall& pending) { return pending.attempt.requests_media; });
+  std::erase_if(relay_calls_, [this](const PendingRelayCall& pending) {
+    if (pending.attempt.requests_media) return true;
+    if (!pending.call->is_in_tls_handshake()) return false;
+    // The locate that follows a question about a silence continues that handshake.
+    if (!pending.attempt.is_deferrable) AddIdleConnection(pending.call->ReleaseConnector());
+    return true;
+  });
 }
 
-bool StreamClient::HasReachedRelay() const {
-  return std::ranges::any_of(relay_calls_, [](const PendingRelayCall& pending) {
-    return pending.attempt.requests_media && pending.call->has_completed_tls_handshake();
-  });
+AttemptProgress StreamClient::GetAttemptProgress() const {
+  AttemptProgress progress;
+  for (const auto& [attempt, call] : relay_calls_) {
+    if (!attempt.requests_media) continue;
+    progress.connected_count += call->is_connected() ? 1 : 0;
+    progress.has_reached_relay |= call->has_completed_tls_handshake();
+  }
+  return progress;
 }
 
 void StreamClient::RefreshRelayList(const CallServer& server) {
@@ -309,7 +318,10 @@ void StreamClient::ReadMedia() {
   if (connection_) core_.AdvancePlayout(ReadClock());
   while (connection_) {
     const bool is_limited = applies_backpressure_ || core_.is_behind_relay();
-    const size_t max_size = is_limited ? core_.GetFreeSpace().count() : SIZE_MAX;
+    size_t max_size = is_limited ? core_.GetFreeSpace().count() : SIZE_MAX;
+    if (!is_limited && core_.awaits_media_response()) {
+      max_size = std::max(core_.GetFreeSpace(), 1_B).count();
+    }
     SetPolling(max_size > 0);
     if (max_size == 0 || !ReadOnce(max_size)) return;
   }

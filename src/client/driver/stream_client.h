@@ -77,7 +77,7 @@ class StreamClient final : public std::enable_shared_from_this<StreamClient>,
 
   void SendCall(const CallAttempt& attempt, const StreamCall& call) override;
   void CancelMediaAttempts() override;
-  bool HasReachedRelay() const override;
+  AttemptProgress GetAttemptProgress() const override;
   void RefreshRelayList(const CallServer& server) override;
   void PreconnectToRelay(const std::string& relay_url) override;
   void OpenMedia(const StreamReply& location, Bytes offset) override;

@@ -51,6 +51,12 @@ CallForwarder::CallForwarder(size_t controller_count, CallForwarderEffects& effe
 
 void CallForwarder::AddCall(ForwardedCallId id, CallClass call_class, Instant now) {
   ServeQueue(call_class, now);
+  if (call_class == CallClass::kPlay && !play_throttle_.TryForwardPlay(now)) {
+    return effects_.RefuseCall(
+        id, {.reason = ProblemReason::kNoCpuTime,
+             .detail = "the leader has just refused most plays of this relay for max_cpu_load",
+             .retry_after = 1s});
+  }
   ClassState& state = GetState(call_class);
   const bool is_window_full = static_cast<double>(state.sent_count + 1) > state.window_size;
   if (is_window_full && state.queue.size() >= GetLimits(call_class).max_queue_length) {
@@ -70,13 +76,16 @@ void CallForwarder::RemoveCall(ForwardedCallId id, Instant now) {
   ServeQueue(call_class, now);
 }
 
-bool CallForwarder::HandleReply(size_t controller_index, ForwardedCallId id, bool is_overloaded,
-                                Instant now) {
+bool CallForwarder::HandleReply(size_t controller_index, ForwardedCallId id,
+                                std::optional<ProblemReason> reason, Instant now) {
   if (controller_index == leader_index_) leader_activity_time_ = now;
   const auto call = calls_.find(id);
   if (call == calls_.end() || call->second.controller_index != controller_index) return false;
   const CallClass call_class = call->second.call_class;
-  AdjustWindow(call->second, is_overloaded, now);
+  AdjustWindow(call->second, reason == ProblemReason::kOverloaded, now);
+  if (call_class == CallClass::kPlay) {
+    play_throttle_.RecordReply(reason == ProblemReason::kNoCpuTime, now);
+  }
   EraseCall(call);
   ServeQueue(call_class, now);
   return true;

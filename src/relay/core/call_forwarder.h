@@ -8,6 +8,7 @@
 
 #include "protocol/stream_api.h"
 #include "protocol/viewer_routes.h"
+#include "relay/core/play_throttle.h"
 
 namespace wavelength {
 
@@ -20,7 +21,7 @@ class CallForwarderEffects {
   virtual void SendCall(size_t controller_index, ForwardedCallId id) = 0;
   // The relay no longer waits for this controller's reply.
   virtual void CancelCall(size_t controller_index, ForwardedCallId id) = 0;
-  // Ends the call with kOverloaded or kNotLeader.
+  // Ends the call with kOverloaded, kNoCpuTime or kNotLeader.
   virtual void RefuseCall(ForwardedCallId id, const Problem& problem) = 0;
 
  protected:
@@ -45,8 +46,10 @@ class CallForwarder {
   void AddCall(ForwardedCallId id, CallClass call_class, Instant now);
   // For a call whose viewer has left. Does nothing if the call has ended.
   void RemoveCall(ForwardedCallId id, Instant now);
-  // Ends the call. Returns false if the reply is obsolete and must be discarded.
-  bool HandleReply(size_t controller_index, ForwardedCallId id, bool is_overloaded, Instant now);
+  // Ends the call. `reason` is that of a refusal, and may be absent unless the status is 503.
+  // Returns false if the reply is obsolete and must be discarded.
+  bool HandleReply(size_t controller_index, ForwardedCallId id, std::optional<ProblemReason> reason,
+                   Instant now);
 
   // About the connection for calls.
   void HandleConnect(size_t controller_index);
@@ -90,6 +93,7 @@ class CallForwarder {
   bool has_calls_at_leader_ = false;  // It stays true after their replies.
   Instant leader_activity_time_;      // Of the last evidence that the leader hears this relay.
   CallMap calls_;
+  PlayThrottle play_throttle_;
   std::array<ClassState, 4> classes_;  // By CallClass.
 };
 

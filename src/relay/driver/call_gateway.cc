@@ -24,11 +24,12 @@ void SendMessage(pb::RelayedCall& message, RpcConnection& connection) {
   connection.Send(message.SerializeAsString());
 }
 
-bool IsOverloadResponse(const HttpResponse& response) {
-  if (response.status != 503) return false;
+// Absent unless the status is 503.
+std::optional<ProblemReason> DecodeRefusalReason(const HttpResponse& response) {
+  if (response.status != 503) return std::nullopt;
   const Result<ApiReply> reply = DecodeStreamReply(response);
-  return reply && reply->stream.problem &&
-         reply->stream.problem->reason == ProblemReason::kOverloaded;
+  if (!reply || !reply->stream.problem) return std::nullopt;
+  return reply->stream.problem->reason;
 }
 
 }  // namespace
@@ -191,9 +192,9 @@ Status CallGateway::HandleResponse(size_t controller_index, std::string_view dat
     return {};
   }
   HttpResponse response = DecodeRelayedResponse(std::move(message));
-  const bool is_overloaded = IsOverloadResponse(response);
+  const std::optional<ProblemReason> reason = DecodeRefusalReason(response);
   const std::lock_guard lock(mutex_);
-  if (forwarder_.HandleReply(controller_index, id, is_overloaded, ReadClock())) {
+  if (forwarder_.HandleReply(controller_index, id, reason, ReadClock())) {
     CompleteCall(id, std::move(response));
   }
   return {};
@@ -217,7 +218,7 @@ void CallGateway::CancelCall(size_t controller_index, ForwardedCallId id) {
 }
 
 void CallGateway::RefuseCall(ForwardedCallId id, const Problem& problem) {
-  if (problem.reason == ProblemReason::kOverloaded) ++shed_call_count_;
+  if (problem.reason != ProblemReason::kNotLeader) ++shed_call_count_;
   CompleteCall(id, EncodeProblem(problem));
 }
 

@@ -223,7 +223,11 @@ void ViewerConnection::ConfirmStop() {
 }
 
 bool ViewerConnection::has_pipelined_call() const {
-  return is_chunked_ && !is_persistent() && input_.starts_with("PATCH ") &&
+  // Any other GET is that of a client which expects the whole response first.
+  const bool is_locate =
+      input_.starts_with("GET ") &&
+      input_.find(fmt::format("{}=1 HTTP/", kWithMediaParameter)) != std::string::npos;
+  return is_chunked_ && !is_persistent() && (input_.starts_with("PATCH ") || is_locate) &&
          input_.size() < kMaxStopRequestSize;
 }
 

@@ -74,7 +74,7 @@ class ViewerConnection {
   // Ends the connection in order and without a last chunk, which tells the viewer that the leader
   // has executed its stop.
   void ConfirmStop();
-  // Whether ReadInput has found the start of a seek or a pause; see kPipeliningOption.
+  // Whether ReadInput has found the start of a seek, a pause or a locate; see kPipeliningOption.
   bool has_pipelined_call() const;
   // Returns the socket, whose input starts with that call, and the output that ends the response.
   // It requires that no poller has the socket, and permits no later call.

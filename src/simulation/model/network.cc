@@ -35,12 +35,16 @@ Duration SimulatedNetwork::GetHandshakeDelay(SocketId socket) const {
   return std::max(entry->second.handshake_end_time - clock_.now(), Duration());
 }
 
-bool SimulatedNetwork::HasCompletedTlsHandshake(SocketId socket) const {
+bool SimulatedNetwork::HasCompletedTcpHandshake(SocketId socket) const {
   const SimulatedHost* peer = FindPeer(socket);
   if (peer == nullptr || peer->program() == nullptr) return false;
   const Socket& entry = sockets_.at(socket);
   return entry.has_handshakes && clock_.now() >= entry.handshake_end_time &&
-         !IsBlocked(*entry.host, *peer) && !IsBlocked(*peer, *entry.host) && !peer->is_paused() &&
+         !IsBlocked(*entry.host, *peer) && !IsBlocked(*peer, *entry.host);
+}
+
+bool SimulatedNetwork::HasCompletedTlsHandshake(SocketId socket) const {
+  return HasCompletedTcpHandshake(socket) && !FindPeer(socket)->is_paused() &&
          topology_.profile().uses_tls;
 }
 

@@ -25,7 +25,9 @@ class SimulatedNetwork {
                    std::optional<Duration> syn_timeout = {});
   // The time until the handshakes of `socket` end, unless a partition blocks them; 0 afterwards.
   Duration GetHandshakeDelay(SocketId socket) const;
-  // False for a connection that was kept alive, and while its peer is paused or cut off.
+  // False for a connection that was kept alive, and while its peer is cut off.
+  bool HasCompletedTcpHandshake(SocketId socket) const;
+  // Also false while its peer is paused.
   bool HasCompletedTlsHandshake(SocketId socket) const;
   // These three ignore a closed socket.
   void Send(SocketId socket, SimulatedMessage message);

@@ -162,10 +162,13 @@ void SetTopProcess::CancelMediaAttempts() {
   for (const auto& [socket, time] : std::exchange(media_attempt_times_, {})) CancelRequest(socket);
 }
 
-bool SetTopProcess::HasReachedRelay() const {
-  return std::ranges::any_of(media_attempt_times_, [this](const auto& attempt) {
-    return world().network.HasCompletedTlsHandshake(attempt.first);
-  });
+AttemptProgress SetTopProcess::GetAttemptProgress() const {
+  AttemptProgress progress;
+  for (const auto& [socket, time] : media_attempt_times_) {
+    progress.connected_count += world().network.HasCompletedTcpHandshake(socket) ? 1 : 0;
+    progress.has_reached_relay |= world().network.HasCompletedTlsHandshake(socket);
+  }
+  return progress;
 }
 
 // The request follows a reply on its connection, and is not sent over the simulated network.

@@ -30,7 +30,7 @@ class SetTopProcess final : public ViewerProcess, private ClientEffects {
 
   void SendCall(const CallAttempt& attempt, const StreamCall& call) override;
   void CancelMediaAttempts() override;
-  bool HasReachedRelay() const override;
+  AttemptProgress GetAttemptProgress() const override;
   void RefreshRelayList(const CallServer& server) override;
   void PreconnectToRelay(const std::string& relay_url) override;
   void OpenMedia(const StreamReply& location, Bytes offset) override;

@@ -52,8 +52,8 @@ void SimulatedCallForwarder::HandleMessage(SocketId socket, const SimulatedMessa
   const auto* relayed = std::get_if<RelayedReplyMessage>(&message);
   if (relayed == nullptr) return;
   const std::optional<Problem>& problem = relayed->reply.problem;
-  const bool is_overloaded = problem && problem->reason == ProblemReason::kOverloaded;
-  if (forwarder_.HandleReply(index, relayed->id, is_overloaded, now())) {
+  const auto reason = problem ? std::optional(problem->reason) : std::nullopt;
+  if (forwarder_.HandleReply(index, relayed->id, reason, now())) {
     AnswerViewer(relayed->id, relayed->reply);
   }
 }
