@@ -26,6 +26,7 @@ class CallForwarderTest : public testing::Test, public CallForwarderEffects {
   }
   void RefuseCall(ForwardedCallId id, const Problem& problem) override {
     refusals_[id] = problem.reason;
+    last_retry_after_ = problem.retry_after;
   }
 
   ForwardedCallId AddCalls(CallClass call_class, int count = 1) {
@@ -52,6 +53,7 @@ class CallForwarderTest : public testing::Test, public CallForwarderEffects {
   std::map<ForwardedCallId, size_t> controllers_by_call_;
   std::vector<std::pair<ForwardedCallId, size_t>> cancellations_;
   std::map<ForwardedCallId, ProblemReason> refusals_;
+  Duration last_retry_after_{};
   CallForwarder forwarder_{2, *this};
 };
 
@@ -87,6 +89,23 @@ TEST_F(PlayThrottleTest, ForwardsOnePlayInEachIntervalWithoutCpuTimeAndThenDoubl
   EXPECT_TRUE(controllers_by_call_.erase(failover_id));
   for (const size_t expected_count : {1, 3, 7, 15, 31, 63, 100})
     EXPECT_EQ(OfferPlays(std::nullopt), expected_count);
+}
+
+TEST_F(PlayThrottleTest, RetryAfterIsHalfOfTheShortagesAgeUpToTenSeconds) {
+  const auto refuse_plays_for = [&](Duration duration) {
+    for (const Instant end_time = now_ + duration; now_ < end_time;)
+      OfferPlays(ProblemReason::kNoCpuTime);
+  };
+  refuse_plays_for(3s);
+  EXPECT_EQ(last_retry_after_, 1s);
+  AdvanceTime(5s);
+  refuse_plays_for(1s);
+  EXPECT_EQ(last_retry_after_, 4s);
+  refuse_plays_for(30s);
+  EXPECT_EQ(last_retry_after_, 10s);
+  AdvanceTime(11s);
+  refuse_plays_for(1s);
+  EXPECT_EQ(last_retry_after_, 1s);
 }
 
 TEST_F(PlayThrottleTest, DoesNotLimitPlaysWhileHalfOfThemAreAdmitted) {

@@ -44,7 +44,7 @@ constexpr Duration kPlayRetryTimeout = 3s;
 // A leader that admits 2,000 plays a second answers a backlog of 120,000 within this time.
 constexpr Duration kShedPlayRetryTimeout = 1min;
 // The starts of a backlog can take the CPU time of relays that will have enough once it has
-// drained. This is shorter, because the leader plans and logs each attempt, and the shortage can be
+// drained. This is shorter, because each attempt takes CPU time, and the shortage can be
 // lasting.
 constexpr Duration kCpuShortageRetryTimeout = kShedPlayRetryTimeout / 2;
 // A server without a reply may only be slow. This leaves time for two attempts with a doubled

@@ -55,7 +55,7 @@ void CallForwarder::AddCall(ForwardedCallId id, CallClass call_class, Instant no
     return effects_.RefuseCall(
         id, {.reason = ProblemReason::kNoCpuTime,
              .detail = "the leader has just refused most plays of this relay for max_cpu_load",
-             .retry_after = 1s});
+             .retry_after = play_throttle_.GetRetryAfter(now)});
   }
   ClassState& state = GetState(call_class);
   const bool is_window_full = static_cast<double>(state.sent_count + 1) > state.window_size;

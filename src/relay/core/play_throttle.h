@@ -17,6 +17,8 @@ class PlayThrottle {
   // Counts a play. Returns false if the relay must refuse it.
   bool TryForwardPlay(Instant now);
   void RecordReply(bool lacks_cpu_time, Instant now);
+  // For a play that TryForwardPlay has just refused. It grows with the age of the shortage.
+  Duration GetRetryAfter(Instant now) const;
 
  private:
   struct Counts {
@@ -29,6 +31,8 @@ class PlayThrottle {
   void AdvanceInterval(Instant now);
 
   Instant interval_end_time_{};
+  Instant shortage_start_time_{};
+  Instant throttle_time_ = Instant::min();  // When TryForwardPlay last refused a play.
   Counts counts_;                           // Of the current interval.
   std::optional<int> max_forwarded_count_;  // Absent without a limit.
 };
