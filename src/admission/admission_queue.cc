@@ -85,11 +85,10 @@ void AdmissionQueue::VisitQueues(const PlannedStream& stream, auto visit) {
 void AdmissionQueue::CountReservation(const PlannedStream& stream, int sign) {
   const Reservation& reservation = stream.reservation;
   if (reservation.send) {
-    VisitQueues(stream, [&](Queue& queue) {
-      const auto entry = queue.ending_rates.try_emplace(GetEndTime(stream) / 1s).first;
-      entry->second += reservation.send->stored->curve_rate() * sign;
-      queue.playing_rate += reservation.send->stored->curve_rate() * sign;
-      if (entry->second == Rate()) queue.ending_rates.erase(entry);
+    const Rate rate = reservation.send->stored->curve_rate() * sign;
+    VisitQueues(stream, [&, end_time = GetEndTime(stream)](Queue& queue) {
+      queue.ending_rates.AddRate(end_time, rate, ledger_.now());
+      queue.playing_rate += rate;
     });
   } else if (reservation.state == pb::STREAM_QUEUED && sign > 0) {
     deadlines_.emplace(reservation.queue_deadline, stream.id);
@@ -226,8 +225,7 @@ Duration AdmissionQueue::ForecastWait(const PlannedStream& stream, const Shortag
   Duration wait{};
   for (; demand > ended_rate && wait < horizon; wait += 1s) {
     demand -= departures_per_second;
-    const auto entry = queue.ending_rates.find((now + wait) / 1s);
-    if (entry != queue.ending_rates.end()) ended_rate += entry->second;
+    ended_rate += queue.ending_rates.GetRate(now + wait);
     if (wait == kLoadDeclineTime && shortage.resource) {
       const double decline = FindLoadDecline(ledger_.GetResource(*shortage.resource));
       // The decline includes the streams that end. The rest is certain, and needs no safety factor.

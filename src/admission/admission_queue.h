@@ -4,6 +4,7 @@
 #include <map>
 #include <set>
 
+#include "admission/ending_rates.h"
 #include "admission/placement/placement.h"
 
 namespace wavelength {
@@ -65,8 +66,7 @@ class AdmissionQueue {
     // The exponentially decayed sum of the rates of streams that ended early.
     Rate departed_rate;
     LedgerTime last_departure_time{};
-    // The total rate of the streams that end within each second of ledger time.
-    boost::unordered_flat_map<int64_t, Rate> ending_rates;
+    EndingRates ending_rates;
 
     Rate GetDepartedRate(LedgerTime now) const;
   };

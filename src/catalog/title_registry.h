@@ -1,6 +1,7 @@
 #pragma once
 
 #include <atomic>
+#include <boost/unordered/unordered_flat_map.hpp>
 #include <map>
 #include <memory>
 #include <optional>
@@ -8,7 +9,6 @@
 #include <shared_mutex>
 #include <string>
 #include <string_view>
-#include <unordered_map>
 #include <vector>
 
 #include "catalog/rights_table.h"
@@ -139,8 +139,8 @@ class TitleRegistry {
   std::map<std::string, CurrentTitle, NaturalOrder> unloaded_titles_by_id_;
   std::map<std::string, CurrentTitle, NaturalOrder> titles_by_id_;
   // The same titles, for lookups that cannot afford NaturalOrder.
-  std::unordered_map<std::string, std::shared_ptr<const PlacedTitle>> hashed_titles_by_id_;
-  std::unordered_map<uint64_t, std::shared_ptr<const PlacedTitle>> titles_by_version_;
+  boost::unordered_flat_map<std::string, std::shared_ptr<const PlacedTitle>> hashed_titles_by_id_;
+  boost::unordered_flat_map<uint64_t, std::shared_ptr<const PlacedTitle>> titles_by_version_;
 };
 
 }  // namespace wavelength

@@ -76,7 +76,11 @@ class Ledger {
 
   // A relay's clients detect its failure at different times, and the last must still find their
   // backup capacity. So the relay of the latest failover is remembered for that long.
-  void RecordFailover(NodeIndex relay) { last_failover_ = {relay, now()}; }
+  void RecordFailover(NodeIndex relay) {
+    last_failover_ = {relay, now()};
+    ++failover_count_;
+  }
+  uint64_t failover_count() const { return failover_count_; }
   std::optional<NodeIndex> FindFailedRelay() const {
     constexpr Duration kMaxDetectionSpread = 2s;
     return now() < last_failover_.second + kMaxDetectionSpread ? last_failover_.first
@@ -137,6 +141,7 @@ class Ledger {
   std::vector<ResourceId> seek_reserve_links_;
   WaitLists wait_lists_;
   std::pair<std::optional<NodeIndex>, LedgerTime> last_failover_;
+  uint64_t failover_count_ = 0;
   LedgerUpdater updater_;  // Last, because its worker uses the resources.
 };
 

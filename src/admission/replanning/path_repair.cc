@@ -15,6 +15,7 @@ constexpr Duration kRetryInterval = 700ms;
 // The resume of such a stream searches all windows itself, so these attempts may be rare.
 constexpr Duration kPausedWindowRetryInterval = 5s;
 constexpr size_t kMaxAttemptsPerCall = 64;
+constexpr size_t kMinReprotectionsPerCall = kMaxAttemptsPerCall / 16;
 // Checking a million streams twice a second takes a fifth of the thread. A large shard does so only
 // for kFastScanTime after a node's availability has changed or a stream has needed a repair.
 constexpr Duration kFastScanTime = 3s;
@@ -76,6 +77,11 @@ PlacementFailure LeaveCacheFill(StreamPlacer& placer, const PlannedStream& strea
 
 void PathRepair::RepairPaths(size_t max_change_count, std::vector<StreamChange>& changes) {
   attempt_count_ = 0;
+  // A viewer without a relay precedes one without a backup, also for the leader's CPU time.
+  const uint64_t new_failover_count =
+      ledger_.failover_count() - std::exchange(failover_count_, ledger_.failover_count());
+  remaining_reprotection_count_ =
+      new_failover_count >= kMaxAttemptsPerCall / 2 ? kMinReprotectionsPerCall : SIZE_MAX;
   const LedgerTime now = ledger_.now();
   const size_t scan_count = now < fast_scan_until_ ? SIZE_MAX : StreamScan::kSlowCountPerPeriod;
   const TitleRegistry* titles = topology_.titles();
@@ -262,6 +268,8 @@ PathRepair::Repair PathRepair::ReprotectStream(const StreamTableEntry& entry) {
     }
     return MoveBackupOffDroppedLink(stream);
   }
+  if (remaining_reprotection_count_ == 0) return std::nullopt;
+  --remaining_reprotection_count_;
   const PlacementFailure failure = placer_.ChangePath(stream, {Priority::kUrgent});
   if (awaits_backup_relay()) AwaitBackupRelay(stream);
   if (awaits_backup_origin()) AwaitBackupOrigin(stream);

@@ -98,12 +98,22 @@ void CoreQueue::RunTurn(std::vector<Job>& jobs, Duration flush_duration, bool de
   const Instant end_time =
       call_time + std::min(flush_duration + (call_time - start_time), kMaxCallTimePerTurn);
   run_jobs({first_call, jobs.end()});
-  while (read_clock() < end_time) {
-    std::vector<Job> calls = TakeJobs(0s, CorePriority::kFailover,
-                                      defers_plays ? CorePriority::kCall : CorePriority::kPlay);
-    if (calls.empty()) return;
+  const auto run_calls = [&](CorePriority first_priority, CorePriority last_priority) {
+    std::vector<Job> calls = TakeJobs(0s, first_priority, last_priority);
     run_jobs(calls);
     std::ranges::move(calls, std::back_inserter(jobs));
+    return !calls.empty();
+  };
+  const CorePriority last_priority = defers_plays ? CorePriority::kCall : CorePriority::kPlay;
+  while (read_clock() < end_time && run_calls(CorePriority::kFailover, last_priority)) continue;
+  if (defers_plays) return;
+  // A turn with 64 failovers is too long for 16 plays to keep up with their arrivals.
+  const auto count_jobs = [&](CorePriority priority) {
+    return std::ranges::count(jobs, priority, &Job::priority);
+  };
+  const auto min_play_count = count_jobs(CorePriority::kFailover) * 3 / 4;
+  while (min_play_count > 0 && count_jobs(CorePriority::kPlay) < min_play_count &&
+         run_calls(CorePriority::kPlay, CorePriority::kPlay)) {
   }
 }
 

@@ -58,8 +58,8 @@ class CoreQueue {
 
   // Passes `jobs`, which TakeJobs has returned, to `run_jobs`. Waiting calls and plays follow, and
   // are appended to `jobs`, until they have had as much time as the other jobs and the last flush,
-  // which took `flush_duration`. So background work cannot starve them, nor they it. If
-  // `defers_plays` is set, no play is appended.
+  // which took `flush_duration`. So background work cannot starve them, nor they it. Three
+  // plays run for every four failovers. If `defers_plays` is set, no play is appended.
   void RunTurn(std::vector<Job>& jobs, Duration flush_duration, bool defers_plays,
                const std::function<void(std::span<const Job>)>& run_jobs,
                const std::function<Instant()>& read_clock);

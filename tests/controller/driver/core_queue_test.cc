@@ -108,6 +108,23 @@ TEST(CoreQueueTest, RunsOnlyTheMinimumNumberOfDeferredPlays) {
   EXPECT_EQ(CountPlaysOfTurn(16ms, 0s, /*defers_plays=*/true), 16);
 }
 
+TEST(CoreQueueTest, RunsThreePlaysForFourFailoversUnlessPlaysAreDeferred) {
+  for (const bool defers_plays : {false, true}) {
+    CoreQueue queue;
+    for (int i = 0; i < 1000; ++i) {
+      queue.TryPush(CorePriority::kFailover, {}, Instant());
+      queue.TryPush(CorePriority::kPlay, {}, Instant());
+    }
+    std::vector<CoreQueue::Job> jobs = queue.TakeJobs(0s);
+    size_t run_count = 0;
+    queue.RunTurn(jobs, 0s, defers_plays, [&](auto group) { run_count += group.size(); }, [] { return Instant(); });
+    EXPECT_EQ(run_count, jobs.size());
+    EXPECT_EQ(std::ranges::count(jobs, CorePriority::kFailover, &CoreQueue::Job::priority), 64);
+    EXPECT_EQ(std::ranges::count(jobs, CorePriority::kPlay, &CoreQueue::Job::priority),
+              defers_plays ? 16 : 48);
+  }
+}
+
 TEST(CoreQueueTest, FailoversPrecedeABacklogOfOtherCallsWithoutStarvingIt) {
   CoreQueue queue;
   const auto push_calls = [&](const StreamCall& call, size_t flow_index) {
