@@ -63,8 +63,8 @@ class PathRepair {
   // link is erased at its first failed move, so that such attempts delay no other repair.
   std::vector<LedgerResource*> links_without_spare_;
   LedgerTime fast_scan_until_{};
-  size_t attempt_count_ = 0;  // Within the current call.
-  uint64_t failover_count_ = 0;  // The ledger's, at the last call.
+  size_t attempt_count_ = 0;                 // Within the current call.
+  uint64_t failover_count_ = 0;              // The ledger's, at the last call.
   size_t remaining_reprotection_count_ = 0;  // Within the current call.
 };
 

@@ -137,6 +137,7 @@ ChangePipeline::PendingChange& ChangePipeline::CreatePendingChange(const StreamC
   if (NeedsNewConnection(change, details, viewer_relay == entry->GetViewerRelay())) {
     revision.min_token_generation = revision.generation;
   }
+  pending.inherits_histories = !details.live_splices;
   if (details.live_splices) {
     if (details.resolves_switches) revision.previous_histories.clear();
     if (!details.live_splices->empty()) {
@@ -169,6 +170,23 @@ void ChangePipeline::LogStreamState(const StreamEntry& entry, LogWriter::Callbac
         WriteStreamRecord(context_.state, entry.id, entry.revision, *record.mutable_stream());
       },
       std::move(on_durable));
+}
+
+void ChangePipeline::ResolveSwitch(StreamEntry& entry) {
+  const auto log_switch = [&](uint64_t generation) {
+    log_.AppendInPlace([&](pb::LogRecord& record) {
+      record.mutable_switch_applied()->set_stream_id(entry.id);
+      record.mutable_switch_applied()->set_generation(generation);
+    });
+  };
+  entry.revision.previous_histories.clear();
+  log_switch(entry.revision.generation);
+  // A change of only the path would restore the histories, and its relay reports no switch for it.
+  const auto found = pending_.find(entry.id);
+  if (found == pending_.end() || !found->second->inherits_histories) return;
+  PendingChange& pending = *found->second;
+  pending.revision.previous_histories.clear();
+  if (pending.is_logged && !pending.is_ending) log_switch(pending.revision.generation);
 }
 
 void ChangePipeline::AwaitAcknowledgement(StreamId id, PendingChange& pending, NodeIndex node) {
@@ -266,7 +284,8 @@ void ChangePipeline::HandleAcknowledged(StreamId id) {
 }
 
 void ChangePipeline::AppendToLog(StreamId id) {
-  const PendingChange& pending = *pending_.at(id);
+  PendingChange& pending = *pending_.at(id);
+  pending.is_logged = true;
   const StreamId replaced_id = pending.change.replaced_stream_id;
   if (replaced_id != 0) AppendToLog(replaced_id);
   context_.planner.RecordLoggedChange(id);

@@ -47,6 +47,8 @@ class ChangePipeline {
   void ResetKeptConnection(StreamEntry& entry);
   // Logs the stream's state without a change or an event.
   void LogStreamState(const StreamEntry& entry, LogWriter::Callback on_durable);
+  // Logs that the viewer receives the splices of the stream's present generation.
+  void ResolveSwitch(StreamEntry& entry);
   void HandleRejection(StreamId id, uint64_t generation);
   void RunTimers() { is_wait_list_due_ = true; }
   bool HasChangesToLog() const {
@@ -72,6 +74,8 @@ class ChangePipeline {
     bool is_admission = false;  // The stream gets a path, and has none in the log.
     // A viewer waits for it, and it fitted the measured capacity when it was planned.
     bool is_measured_reconnect = false;
+    bool inherits_histories = false;  // It has no ChangeDetails::live_splices.
+    bool is_logged = false;
     Instant submit_time;
     // Those that must acknowledge the change. None if it only gives up capacity.
     boost::container::static_vector<NodeIndex, 2> consenting_nodes;

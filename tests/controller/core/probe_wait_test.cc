@@ -64,6 +64,27 @@ TEST_F(ProbeWaitTest, TheWaitOfAPlayRestartsAfterAPauseOfTheLeader) {
   EXPECT_EQ(reply.state, pb::STREAM_ADMITTED);
 }
 
+TEST_F(ProbeWaitTest, ManyWaitingPlaysAreAllAdmittedAtTheFirstTimerAfterTheProof) {
+  std::vector<CallId> calls;
+  for (StreamId id = 1; id < kMinBurstSize; ++id)
+    calls.push_back(shard_.StartCall(MakePlayCall(id)));
+  shard_.RunFor(100ms);
+  ASSERT_TRUE(shard_.controllers[0].replies.empty());
+  for (ScriptedNode& node : shard_.nodes) node.amend_acknowledgement = nullptr;
+  // One interval of the nodes' commands, and one timer.
+  shard_.RunFor(230ms);
+  for (const CallId call : calls) {
+    ASSERT_TRUE(shard_.controllers[0].replies.contains(call));
+    EXPECT_EQ(shard_.WaitForReply(call).state, pb::STREAM_ADMITTED);
+  }
+}
+
+TEST_F(ProbeWaitTest, ManyWaitingPlaysAreAllRefusedInTimeWithoutAProof) {
+  for (StreamId id = 1; id < kMinBurstSize; ++id) shard_.StartCall(MakePlayCall(id));
+  shard_.RunFor(650ms);
+  EXPECT_EQ(shard_.controllers[0].replies.size(), kMinBurstSize - 1);
+}
+
 TEST(SilentNodeWaitTest, APlayWaitsForItsOnlyPossibleBackupRelay) {
   ScriptedShard shard(/*relay_count=*/2);
   ScriptedNode& relay = shard.GetNode("relay-1");

@@ -77,6 +77,32 @@ TEST_F(RepeatedLocateTest, SecondDuplicateOfAStockPlayerDoesNotResolveTheSwitchO
             ProblemReason::kSwitchUnresolved);
 }
 
+// The parameter is whether the pending change is in the log when the report arrives.
+class ReportedSwitchTest : public RepeatedLocateTest, public testing::WithParamInterface<bool> {};
+INSTANTIATE_TEST_SUITE_P(Logging, ReportedSwitchTest, testing::Bool());
+
+TEST_P(ReportedSwitchTest, PendingChangeDoesNotMakeItUnresolvedAgain) {
+  const StreamReply switched = shard_.ExecuteCall(MakeStockLocate(locate_.client_position->offset));
+  ASSERT_GT(switched.rendition, 0);
+  ControllerCore& leader = *shard_.controllers[0].core;
+  const CallId pause = shard_.StartCall({.kind = StreamCallKind::kPause, .stream_id = 1});
+  if (GetParam()) leader.Flush(shard_.now, shard_.GetUnixTime());
+  pb::NodeMessage message;
+  pb::StreamReport& report = *message.add_reports();
+  report.set_kind(pb::REPORT_APPLIED);
+  report.set_stream_id(1);
+  report.set_generation(switched.generation);
+  report.set_is_connected(true);
+  leader.HandleNodeMessage(&shard_.GetNode(switched.relay) - shard_.nodes.data() + 1, message,
+                           shard_.now);
+  ASSERT_EQ(shard_.WaitForReply(pause).state, pb::STREAM_PAUSED);
+
+  shard_.RunFor(10ms);
+  shard_.controllers[0].core.reset();
+  while (!shard_.controllers[1].core->is_leader()) shard_.RunFor(1ms);
+  EXPECT_EQ(GetReason(shard_.ExecuteCall(MakeStockLocate(4_MiB), 1)), std::nullopt);
+}
+
 TEST(HedgedLocateTest, DelayedCallOfAStockPlayerDoesNotFenceItsLaterConnection) {
   ScriptedShard shard;
   shard.ExecuteCall(MakePlayCall(1));

@@ -117,7 +117,9 @@ TEST(CoreQueueTest, RunsThreePlaysForFourFailoversUnlessPlaysAreDeferred) {
     }
     std::vector<CoreQueue::Job> jobs = queue.TakeJobs(0s);
     size_t run_count = 0;
-    queue.RunTurn(jobs, 0s, defers_plays, [&](auto group) { run_count += group.size(); }, [] { return Instant(); });
+    queue.RunTurn(
+        jobs, 0s, defers_plays, [&](auto group) { run_count += group.size(); },
+        [] { return Instant(); });
     EXPECT_EQ(run_count, jobs.size());
     EXPECT_EQ(std::ranges::count(jobs, CorePriority::kFailover, &CoreQueue::Job::priority), 64);
     EXPECT_EQ(std::ranges::count(jobs, CorePriority::kPlay, &CoreQueue::Job::priority),

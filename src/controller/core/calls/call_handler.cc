@@ -35,6 +35,9 @@ constexpr Duration kMaxUnnumberedCallDelay = 1s;
 constexpr size_t kMaxRetriesWithoutRelay = kMinBurstSize / 2;
 // The CPU time of a call that is planned, as a multiple of that of any other.
 constexpr size_t kPlanCost = 16;
+// For each region and timer. Below a burst, every waiting play is then retried within 16 timers,
+// which is under half of kMaxProbeWait.
+constexpr size_t kMaxUnmeasuredRetryCount = kMinBurstSize / 16;
 constexpr size_t kMaxLongPollsPerStream = 4;
 
 pb::StreamRequest MakeStreamRequest(const StreamCall& call, const PlacedTitle* title) {
@@ -82,6 +85,11 @@ Problem MakeDelayedCallProblem(const StreamCall& call) {
       ProblemReason::kOverloaded,
       fmt::format("the request waited for {:.1f} s before it reached the leader",
                   ToSeconds(call.forwarding_delay)));
+}
+
+bool HasPlaybackReport(const StreamCall& call) {
+  const std::optional<PlaybackReport>& report = call.report;
+  return report && (report->startup != 0s || report->stall_count != 0 || report->stall_time != 0s);
 }
 
 Instant EstimateSendTime(const OpenCall& open) {
@@ -237,14 +245,14 @@ void CallHandler::ExecuteOnStream(CallId id, const StreamCall& call, StreamEntry
     }
     return HandleRefusal(id, {RefusalReason::kNodeUnavailable, {}, "the path has lost capacity"});
   }
-  if (call.report) RecordPlayback(call, entry);
+  if (HasPlaybackReport(call)) RecordPlayback(call, entry);
   switch (call.kind) {
     case StreamCallKind::kPlay:
       return ExecuteRepeatedPlay(id, call, entry);
     case StreamCallKind::kGet:
       return ExecuteGet(id, call, entry);
     case StreamCallKind::kHeartbeat:
-      return calls_.ReplyWithStream(id);
+      return ExecuteHeartbeat(id, call);
     case StreamCallKind::kStop:
     case StreamCallKind::kTakeDown:
       return ExecuteStop(id, call);
@@ -467,6 +475,18 @@ void CallHandler::ExecuteGet(CallId id, const StreamCall& call, const StreamEntr
   long_polls_.emplace(call.stream_id, id);
 }
 
+// A client does not repeat a report that was answered, so the reply follows its record.
+void CallHandler::ExecuteHeartbeat(CallId id, const StreamCall& call) {
+  if (!HasPlaybackReport(call)) return calls_.ReplyWithStream(id);
+  log_.AppendBarrier([this, id, stream_id = call.stream_id] { ReplyAfterChange(id, stream_id); });
+}
+
+void CallHandler::ReplyAfterChange(CallId id, StreamId stream_id) {
+  if (!context_.state.FindStream(stream_id)) return ExecuteCall(id);
+  if (!changes_.IsPending(stream_id)) return calls_.ReplyWithStream(id);
+  changes_.AwaitChange(stream_id, [this, id, stream_id](bool) { ReplyAfterChange(id, stream_id); });
+}
+
 void CallHandler::ExecuteStop(CallId id, const StreamCall& call) {
   const StreamId stream_id = call.stream_id;
   const auto cause =
@@ -683,6 +703,8 @@ void CallHandler::HandleRefusal(CallId id, const Refusal& refusal) {
   if (is_play && refusal.reason == RefusalReason::kUnmeasured && !CanAwaitProbe(context_, *open)) {
     return RefuseCall(id, std::move(problem));
   }
+  if (is_play && refusal.reason == RefusalReason::kUnmeasured)
+    ++unmeasured_counts_[open->call.region];
   const bool is_from_unheard_relay =
       is_play && !open->call.asked_relay.empty() && LacksRelay(context_, open->call, entry);
   const Duration timeout =
@@ -731,7 +753,6 @@ uint64_t CallHandler::GetLimitedKey(uint64_t quota_key) const {
 
 void CallHandler::RecordPlayback(const StreamCall& call, StreamEntry& entry) {
   const PlaybackReport& report = *call.report;
-  if (report.startup == 0s && report.stall_count == 0 && report.stall_time == 0s) return;
   if (!entry.RecordReportSequence(call.sequence)) return;
   pb::LogRecord record;
   pb::PlaybackRecord& playback = *record.mutable_playback();
@@ -777,12 +798,24 @@ void CallHandler::ExpireLongPoll(CallId id) {
   ExecuteCall(id);
 }
 
+// The search of a play that lacks measured capacity is the most expensive one, and the plays of a
+// region mostly wait for the same proofs.
+bool CallHandler::CanPostponeRetry(CallId id) const {
+  const OpenCall* open = calls_.Find(id);
+  if (!open || open->call.kind != StreamCallKind::kPlay) return false;
+  const auto count = unmeasured_counts_.find(open->call.region);
+  return count != unmeasured_counts_.end() && count->second >= kMaxUnmeasuredRetryCount &&
+         context_.now >= burst_end_time_ && CanAwaitProbe(context_, *open);
+}
+
 void CallHandler::RunTimers() {
   resumed_cost_ = 0;
   while (!long_poll_deadlines_.empty() && long_poll_deadlines_.begin()->first <= context_.now) {
     ExpireLongPoll(long_poll_deadlines_.extract(long_poll_deadlines_.begin()).mapped());
   }
   // Thousands of calls wait through a takeover, and the oldest are answered before all are planned.
+  unmeasured_counts_.clear();
+  std::vector<CallId> postponed_ids;
   size_t cost = 0;
   size_t due_count = sessions_.IsTakeoverComplete() ? retries_.size() : 0;
   while (due_count > 0 && cost + kPlanCost <= GetMaxBatchCost()) {
@@ -791,8 +824,15 @@ void CallHandler::RunTimers() {
     const std::vector<CallId> due_retries(retries_.begin(), retries_end);
     retries_.erase(retries_.begin(), retries_end);
     due_count -= count;
-    for (const CallId id : due_retries) cost += ExecuteWaitingCall(id);
+    for (const CallId id : due_retries) {
+      if (CanPostponeRetry(id)) {
+        postponed_ids.push_back(id);
+      } else {
+        cost += ExecuteWaitingCall(id);
+      }
+    }
   }
+  retries_.insert(retries_.begin(), postponed_ids.begin(), postponed_ids.end());
   context_.batch_sizer.BeginBatch(cost / kPlanCost, /*round_trip=*/0s, context_.now);
   for (pb::LogRecord& summary : log_limiter_.TakeDueSummaries(context_.now)) {
     log_.Append(std::move(summary));

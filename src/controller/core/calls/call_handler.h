@@ -47,6 +47,9 @@ class CallHandler {
   void ExecuteClaim(CallId id, const StreamCall& call);
   void ReadmitParkedStream(CallId id, const StreamCall& play, const StreamEntry& entry);
   void ExecuteGet(CallId id, const StreamCall& call, const StreamEntry& entry);
+  void ExecuteHeartbeat(CallId id, const StreamCall& call);
+  // Describes the stream once it has no pending change, without executing the call again.
+  void ReplyAfterChange(CallId id, StreamId stream_id);
   void ExecuteStop(CallId id, const StreamCall& call);
   void ExecutePause(CallId id, const StreamCall& call, const StreamEntry& entry);
   void ExecuteResume(CallId id, const StreamCall& call, StreamEntry& entry);
@@ -81,6 +84,7 @@ class CallHandler {
   // ExecuteCall that returns its cost, of which one batch may have GetMaxBatchCost.
   size_t ExecuteWaitingCall(CallId id);
   size_t GetMaxBatchCost() const;
+  bool CanPostponeRetry(CallId id) const;
   void WakeLongPolls(StreamId stream_id);
   void ExpireLongPoll(CallId id);
 
@@ -98,6 +102,8 @@ class CallHandler {
   std::deque<CallId> retries_;
   uint64_t plan_count_ = 0;  // With refusals.
   size_t resumed_cost_ = 0;  // Since the last RunTimers.
+  // By region: the plays that have lacked measured capacity since the start of the last RunTimers.
+  std::map<std::string, size_t> unmeasured_counts_;
   Instant burst_end_time_ = Instant::min();
   std::multimap<StreamId, CallId> long_polls_;
   std::multimap<Instant, CallId> long_poll_deadlines_;

@@ -149,11 +149,7 @@ void ReportHandler::ResolveSwitch(StreamEntry& entry, const pb::StreamReport& re
       report.generation() != entry.revision.generation) {
     return;
   }
-  entry.revision.previous_histories.clear();
-  pb::LogRecord record;
-  record.mutable_switch_applied()->set_stream_id(report.stream_id());
-  record.mutable_switch_applied()->set_generation(report.generation());
-  log_.Append(std::move(record));
+  changes_.ResolveSwitch(entry);
 }
 
 // Repairs what was lost with the relay's previous session: commits, and the relay's own reports.
