@@ -75,12 +75,13 @@ def test_audio_is_the_same_from_the_stream_and_from_an_origin(cluster):
     for index in range(3):
         assert follow_redirect(f"{url}video-0-{index}.m4s").body[4:8] == b"moof"
         audio_url = f"{url}audio1-0-{index}.m4s"
-        relayed = send_request("GET", send_request("GET", audio_url).headers["Location"])
-        repeated = send_request("GET", audio_url)
-        assert (relayed.status, repeated.status) == (200, 200) and relayed.body == repeated.body
-        # Only the leader's responses have this field.
+        media_url = send_request("GET", audio_url).headers["Location"]
+        responses = [send_request("GET", target) for target in (media_url, audio_url, media_url)]
+        assert [(response.status, response.body) for response in responses] == [
+            (200, responses[0].body)] * 3
+        # Only the leader's responses have this field, and only the leader limits the rate.
         assert [("Wavelength-Title-Version" in response.headers)
-                for response in (relayed, repeated)] == [False, True]
+                for response in responses] == [False, True, True]
     assert list_causes(cluster, "audio").count("play") == 1
 
 

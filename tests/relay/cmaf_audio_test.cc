@@ -49,6 +49,17 @@ TEST_F(AudioSegmentStoreTest, KeepsTheLastSegments) {
   EXPECT_EQ(RequestAudio(3, /*track_index=*/1), "absent");
 }
 
+TEST_F(AudioSegmentStoreTest, ServesEachSegmentOnce) {
+  for (const uint32_t index : {0, 1, 2}) CompleteVideo(BeginVideo(index));
+  EXPECT_EQ(RequestAudio(1, /*track_index=*/1), "absent");
+  EXPECT_EQ(RequestAudio(1, kMaxAudioTrackCount), "absent");
+  EXPECT_EQ(RequestAudio(1), "45-90");
+  EXPECT_EQ(RequestAudio(1), "absent");
+  EXPECT_EQ(RequestAudio(2), "91-137");  // It starts in the segment that has been served.
+  EXPECT_EQ(RequestAudio(0), "0-44");
+  EXPECT_EQ(RequestAudio(0), "absent");
+}
+
 TEST_F(AudioSegmentStoreTest, ARequestWaitsForItsVideo) {
   CompleteVideo(BeginVideo(2));
   auto video = BeginVideo(3);

@@ -64,6 +64,7 @@ Task<std::optional<std::string>> AudioSegmentStore::WaitForSegment(SessionKey ke
     if (lookup.deadline <= now) co_return std::nullopt;
     co_await event->Wait(lookup.deadline - now);
   }
+  if (!TryMarkServed(*lookup.segment, prefix.track.index)) co_return std::nullopt;
   std::vector<const ElementaryStream*> sources;
   for (const Segment* segment : {lookup.previous_segment.get(), lookup.segment.get()}) {
     if (segment && prefix.track.index < segment->tracks.size()) {
@@ -100,6 +101,13 @@ AudioSegmentStore::Lookup AudioSegmentStore::FindSegmentOrAddWaiter(
   if (session->open_video_count > 0) return {.deadline = deadline};
   return {.deadline = std::min(deadline,
                                std::max(arrival_time, session->video_time) + kVideoRequestTimeout)};
+}
+
+bool AudioSegmentStore::TryMarkServed(const Segment& segment, uint32_t track_index) {
+  const std::lock_guard lock(mutex_);
+  if (track_index >= kMaxAudioTrackCount || segment.served_tracks[track_index]) return false;
+  segment.served_tracks[track_index] = true;
+  return true;
 }
 
 AudioSegmentStore::Session* AudioSegmentStore::GetOrAddSession(SessionKey key, Instant now) {

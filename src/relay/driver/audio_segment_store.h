@@ -1,5 +1,6 @@
 #pragma once
 
+#include <bitset>
 #include <deque>
 #include <memory>
 #include <mutex>
@@ -36,7 +37,8 @@ class AudioSegmentStore {
   // Erases the stream's audio, unless it is of a later generation.
   void EraseSession(SessionKey key);
 
-  // The CMAF segment, once the session has passed it. Absent if the session will not do that soon.
+  // The CMAF segment, once the session has passed it. Absent if the session will not do that soon,
+  // or if an earlier call has returned it: the stream's reservation covers each track only once.
   Task<std::optional<std::string>> WaitForSegment(SessionKey key, CmafSegmentPrefix prefix,
                                                   uint32_t segment_index);
 
@@ -44,6 +46,7 @@ class AudioSegmentStore {
   struct Segment {
     SegmentInterval interval;
     std::vector<ElementaryStream> tracks;
+    mutable std::bitset<kMaxAudioTrackCount> served_tracks;  // Guarded by mutex_.
   };
   struct Session {
     uint64_t generation = 0;
@@ -67,6 +70,8 @@ class AudioSegmentStore {
 
   Lookup FindSegmentOrAddWaiter(SessionKey key, uint32_t segment_index, Instant arrival_time,
                                 std::shared_ptr<AsyncEvent> event);
+  // False if `track_index` is out of range, or that track of `segment` has been served.
+  bool TryMarkServed(const Segment& segment, uint32_t track_index);
 
   std::mutex mutex_;
   std::unordered_map<StreamId, Session> sessions_;
