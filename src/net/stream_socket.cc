@@ -82,6 +82,10 @@ IoResult StreamSocket::WriteVector(std::span<const iovec> buffers) {
   return ConvertSystemResult(sendmsg(descriptor(), &message, MSG_NOSIGNAL), IoStatus::kWantWrite);
 }
 
+void StreamSocket::PrefetchWriteState() const {
+  if (tls_) tls_->PrefetchWriteState();
+}
+
 bool StreamSocket::HasBufferedInput() const {
   return !unread_input_.empty() || (tls_ && tls_->HasBufferedInput());
 }
@@ -98,6 +102,16 @@ Duration StreamSocket::GetReceiveIdleTime() const {
 Duration StreamSocket::GetMinRoundTrip() const {
   const tcp_info info = ReadTcpInfo(descriptor());
   return Duration(std::min(info.tcpi_min_rtt, info.tcpi_rtt));
+}
+
+void StreamSocket::SetMinReadableSize(size_t size) {
+  const int value = static_cast<int>(size);
+  setsockopt(descriptor(), SOL_SOCKET, SO_RCVLOWAT, &value, sizeof value);
+}
+
+bool StreamSocket::IsWritable() const {
+  pollfd request{.fd = descriptor(), .events = POLLOUT};
+  return poll(&request, 1, 0) > 0;
 }
 
 bool StreamSocket::IsReset() const {

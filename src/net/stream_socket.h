@@ -79,8 +79,13 @@ class StreamSocket {
   IoResult Write(std::string_view data);
   IoResult ReadVector(std::span<const iovec> buffers);
   IoResult WriteVector(std::span<const iovec> buffers);
+  // Starts loading the memory that a write reads.
+  void PrefetchWriteState() const;
   // Makes the next reads return `input` first.
   void UnreadInput(std::string_view input) { unread_input_.insert(0, input); }
+  // Makes a poller wait until the kernel holds `size` received bytes, which count before
+  // decryption. A read still returns fewer.
+  void SetMinReadableSize(size_t size);
   // True if a read would return data or the end of the stream that a poller cannot see.
   bool HasBufferedInput() const;
 
@@ -89,6 +94,8 @@ class StreamSocket {
 
   // True once a FIN or a reset has arrived, even if unread bytes precede it.
   bool HasPeerClosed() const;
+  // If false, a poller reports when that changes.
+  bool IsWritable() const;
   // True once the connection can carry nothing in either direction.
   bool IsReset() const;
   // The time since the kernel last received data, whether or not that has been read.

@@ -4,6 +4,7 @@
 #include <openssl/ssl.h>
 
 #include "base/check.h"
+#include "base/prefetch.h"
 
 namespace wavelength {
 namespace {
@@ -69,6 +70,12 @@ IoResult TlsStream::WriteData(IovecRange data) {
   // After SSL_new_session_ticket, this passes the ticket to HandleProtocolMessage.
   if (SSL_in_init(session()) && SSL_do_handshake(session()) != 1) return {IoStatus::kFailed};
   return writer_->WriteData(data);
+}
+
+void TlsStream::PrefetchWriteState() const {
+  PrefetchObject(writer_);
+  PrefetchBytes(session(), 2 * kCacheLineSize);  // For SSL_in_init.
+  if (writer_) writer_->PrefetchKey();
 }
 
 bool TlsStream::HasBufferedInput() const {

@@ -29,6 +29,7 @@ class TlsStream {
   IoStatus ContinueHandshake();
   IoResult ReadData(IovecRange output);
   IoResult WriteData(IovecRange data);
+  void PrefetchWriteState() const;
   bool HasBufferedInput() const;
   void SendCloseNotify();
 

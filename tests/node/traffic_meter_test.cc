@@ -27,7 +27,7 @@ class IdleIngressFlowTest : public testing::Test {
     ASSERT_EQ(::getsockname(listener.get(), generic_address, &size), 0);
     ASSERT_EQ(::connect(sender_.get(), generic_address, size), 0);
     receiver_ = FileDescriptor(::accept(listener.get(), nullptr, nullptr));
-    flow_.emplace(meter_, receiver_.get()).EnableIdleSkipping();
+    flow_.emplace(meter_, receiver_.get()).SetIdleSkipping(true);
     ASSERT_EQ(::send(sender_.get(), buffer_.data(), buffer_.size(), 0), kMessageSize.count());
   }
 

@@ -7,6 +7,7 @@
 
 #include "base/unit_text.h"
 #include "net/tcp.h"
+#include "node/driver/tcp_statistics.h"
 #include "tests/node/test_media.h"
 
 namespace wavelength {
@@ -23,11 +24,12 @@ class ViewerConnectionTest : public testing::Test {
     const ViewerConnection::Options options{.max_unsent_size = 256_KiB};
     connection_.emplace(accepted.get_future().get(), options, meter_);
     connection_->BeginResponse({}, "relay-0");
+    connection_->WritePendingOutput();
     ReadUntilAcknowledged();
   }
 
   // Writes from a buffer that is freed at once, as a stream's is.
-  void WriteBody(std::string_view body) {
+  void WriteBody(std::string_view body, bool is_last = false) {
     StreamBuffer buffer(allocator_);
     const BufferRange range{&buffer, 0_B, buffer.Extend(1_B * body.size())};
     TransferIovecs iovecs;
@@ -35,7 +37,7 @@ class ViewerConnectionTest : public testing::Test {
     for (const iovec& part : iovecs) {
       body.remove_prefix(body.copy(static_cast<char*>(part.iov_base), part.iov_len));
     }
-    ASSERT_EQ(connection_->WriteBody(memory_, range), range.size);
+    ASSERT_EQ(connection_->WriteBody(memory_, range, is_last), range.size);
   }
 
   std::string ReadUntilAcknowledged() {
@@ -83,6 +85,16 @@ TEST_F(ViewerConnectionTest, EndsTheBodyOnceAndBeforeItsAcknowledgement) {
   WriteBody(media_);
   connection_->EndBody();
   EXPECT_TRUE(ReadUntilAcknowledged() == "5000\r\n" + media_ + "\r\n0\r\n\r\n");
+  connection_->EndResponse();
+  EXPECT_EQ(ReadUntilAcknowledged(), "");
+}
+
+TEST_F(ViewerConnectionTest, TheLastChunkSharesASegmentWithTheLastBytes) {
+  const auto count_segments = [&] { return ReadTcpStatistics(viewer_.descriptor()).segment_count; };
+  const auto segment_count = count_segments();
+  WriteBody("media", /*is_last=*/true);
+  EXPECT_EQ(ReadUntilAcknowledged(), "5\r\nmedia\r\n0\r\n\r\n");
+  EXPECT_EQ(count_segments() - segment_count, 1);
   connection_->EndResponse();
   EXPECT_EQ(ReadUntilAcknowledged(), "");
 }

@@ -5,6 +5,7 @@
 #include <cstdlib>
 
 #include "base/check.h"
+#include "base/prefetch.h"
 
 #ifdef WAVELENGTH_HAS_IPSEC_MB
 #include <intel-ipsec-mb.h>
@@ -73,6 +74,8 @@ bool AesGcm::IsSupported() { return GetLibrary().is_supported; }
 
 AesGcm::AesGcm(std::span<const uint8_t> key) : key_(std::make_shared<ExpandedKey>(key)) {}
 
+void AesGcm::Prefetch() const { PrefetchObject(*key_); }
+
 void AesGcm::Encrypt(const Nonce& nonce, std::string_view associated_data, IovecRange head,
                      std::string_view tail, char* output) const {
   const GcmFunctions& functions = key_->functions;
@@ -114,6 +117,7 @@ bool AesGcm::Decrypt(const Nonce& nonce, std::string_view associated_data, std::
 
 bool AesGcm::IsSupported() { return false; }
 AesGcm::AesGcm(std::span<const uint8_t>) { std::abort(); }
+void AesGcm::Prefetch() const {}
 void AesGcm::Encrypt(const Nonce&, std::string_view, IovecRange, std::string_view, char*) const {
   std::abort();
 }

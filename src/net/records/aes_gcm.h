@@ -21,6 +21,9 @@ class AesGcm {
   // Requires IsSupported(), and a `key` of 16 or 32 bytes.
   explicit AesGcm(std::span<const uint8_t> key);
 
+  // Starts loading the expanded key.
+  void Prefetch() const;
+
   // Writes the ciphertext and then the tag to `output`.
   void Encrypt(const Nonce& nonce, std::string_view associated_data, IovecRange head,
                std::string_view tail, char* output) const;

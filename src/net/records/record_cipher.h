@@ -44,6 +44,7 @@ class RecordCipher {
   RecordCipher& operator=(const RecordCipher&) = delete;
 
   uint64_t sequence_number() const { return state_.sequence_number; }
+  void PrefetchKey() const { key_.Prefetch(); }
 
   // Writes content.size() + kRecordOverhead bytes to `output`, and returns that size.
   size_t SealRecord(ContentType type, IovecRange content, char* output);

@@ -22,6 +22,7 @@ class RecordWriter {
   // Has the contract of StreamSocket::WriteVector.
   IoResult WriteData(IovecRange data);
 
+  void PrefetchKey() const { cipher_.PrefetchKey(); }
   uint64_t write_count() const { return write_count_; }  // Of WriteData.
 
   // These take effect before the next data record. Requests until then share one KeyUpdate.

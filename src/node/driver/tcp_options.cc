@@ -82,6 +82,12 @@ Bytes GetUnacknowledgedSize(int descriptor) {
   return Bytes(size);
 }
 
+Bytes GetUnsentSize(int descriptor) {
+  int size = 0;
+  ioctl(descriptor, SIOCOUTQNSD, &size);
+  return Bytes(size);
+}
+
 TcpSendState GetTcpSendState(int descriptor) {
   tcp_info info{};
   socklen_t info_size = sizeof(info);

@@ -39,6 +39,8 @@ bool IsPeerDistant(int descriptor);
 
 // The bytes written that the peer has not acknowledged.
 Bytes GetUnacknowledgedSize(int descriptor);
+// The bytes written that TCP has not transmitted.
+Bytes GetUnsentSize(int descriptor);
 
 struct TcpSendState {
   Bytes unacknowledged_size;

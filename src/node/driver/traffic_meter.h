@@ -33,7 +33,7 @@ class TrafficMeter {
 
     // Ingress only: lets the meter skip the connection while it is idle. The owner must then call
     // MarkRead after each read, and must not raise SO_RCVLOWAT.
-    void EnableIdleSkipping() { is_skippable_ = true; }
+    void SetIdleSkipping(bool is_enabled) { is_skippable_ = is_enabled; }
     void MarkRead() { has_read_.store(true, std::memory_order_relaxed); }
 
    private:

@@ -31,6 +31,11 @@ bool OriginCore::HandleRead(RelayConnectionId id, const RangeRead& read, Instant
   return true;
 }
 
+bool OriginCore::HasReads(RelayConnectionId id) const {
+  const auto entry = connections_.find(id);
+  return entry != connections_.end() && !entry->second.reads.empty();
+}
+
 void OriginCore::HandleDrained(RelayConnectionId id) {
   const auto entry = connections_.find(id);
   if (entry == connections_.end()) return;

@@ -36,6 +36,7 @@ class OriginCore {
 
   // Returns false if the connection has kMaxQueuedReadCount reads; the driver then closes it.
   bool HandleRead(RelayConnectionId id, const RangeRead& read, Instant now);
+  bool HasReads(RelayConnectionId id) const;
   void HandleDrained(RelayConnectionId id);
   // The connection's socket is full. It gets no reply until HandleDrained.
   void HandleBlocked(RelayConnectionId id);

@@ -53,7 +53,7 @@ void OriginWorker::HandleSocketEvents(RelayConnectionId id, uint32_t events, Ins
   const auto entry = relays_.find(id);
   if (entry == relays_.end()) return;
   if ((events & kSocketClosedEvents) != 0) return CloseConnection(id);
-  if ((events & EPOLLOUT) != 0 && entry->second.connection.reply_count() > 0) {
+  if ((events & EPOLLOUT) != 0 && entry->second.connection.is_blocked()) {
     writable_connections_.push_back(id);
   }
   if ((events & EPOLLIN) != 0 && !ReceiveReads(id, entry->second, now)) CloseConnection(id);
@@ -84,9 +84,15 @@ bool OriginWorker::ReceiveReads(RelayConnectionId id, Relay& relay, Instant now)
       continue;
     }
     if (location == kPageCache) disk_.AddCacheHit(read.size);
-    if (!core_.HandleRead(id, read, now)) return false;
+    if (!QueueRead(id, relay, read, now)) return false;
   }
   return true;
+}
+
+bool OriginWorker::QueueRead(RelayConnectionId id, Relay& relay, const RangeRead& read,
+                             Instant now) {
+  if (relay.connection.BlockIfBacklogged()) core_.HandleBlocked(id);
+  return core_.HandleRead(id, read, now);
 }
 
 void OriginWorker::StartLoad(RelayConnectionId id, const RangeRead& read, Instant now) {
@@ -110,7 +116,7 @@ void OriginWorker::FinishLoad(RelayConnectionId id, RangeRead read, Instant dead
   relay->second.loads.erase(read.id);
   if (!is_loaded) return QueueReply(id, read, nullptr);
   read.time_to_deadline = deadline - now;
-  if (!core_.HandleRead(id, read, now)) CloseConnection(id);
+  if (!QueueRead(id, relay->second, read, now)) CloseConnection(id);
 }
 
 void OriginWorker::QueueReply(RelayConnectionId id, const RangeRead& read,
@@ -131,7 +137,9 @@ void OriginWorker::SendReplies(RelayConnectionId id) {
   if (entry == relays_.end()) return;
   RelayConnection& connection = entry->second.connection;
   if (!connection.SendReplies()) return CloseConnection(id);
-  if (connection.reply_count() > 0) return core_.HandleBlocked(id);
+  if (connection.is_blocked() || (core_.HasReads(id) && connection.BlockIfBacklogged())) {
+    return core_.HandleBlocked(id);
+  }
   core_.HandleDrained(id);
 }
 

@@ -55,8 +55,9 @@ class OriginWorker final : OriginEffects, WorkerThread::Handler {
   void HandleSocketEvents(RelayConnectionId id, uint32_t events, Instant now) override;
   Instant Flush(Instant now) override;
 
-  // Returns false if the connection must be closed.
+  // These return false if the connection must be closed.
   bool ReceiveReads(RelayConnectionId id, Relay& relay, Instant now);
+  bool QueueRead(RelayConnectionId id, Relay& relay, const RangeRead& read, Instant now);
   void StartLoad(RelayConnectionId id, const RangeRead& read, Instant now);
   void FinishLoad(RelayConnectionId id, RangeRead read, Instant deadline, bool is_loaded,
                   Instant now);

@@ -13,8 +13,9 @@ RelayConnection::RelayConnection(StreamSocket socket, TrafficMeter& meter, Bytes
                                  const std::string& region)
     : socket_(std::move(socket)),
       flow_(meter, socket_.descriptor(), region),
-      bbr_restarter_(socket_.descriptor()) {
-  LimitUnsentSize(descriptor(), max_unsent_size);
+      bbr_restarter_(socket_.descriptor()),
+      max_unsent_size_(max_unsent_size) {
+  SetAwaitsTransmission(false);
   EnableTcpKeepalive(descriptor());
 }
 
@@ -56,11 +57,29 @@ void RelayConnection::SetRelayRate(Rate rate) {
     LimitPacingRate(descriptor(), rate.ScaleBy(kExcessRatio));
 }
 
+void RelayConnection::SetAwaitsTransmission(bool awaits_transmission) {
+  // The output of an OriginCore is less than this.
+  constexpr Bytes kMaxQueuedSize = kMaxReadSize * 2;
+  awaits_transmission_ = awaits_transmission;
+  LimitUnsentSize(descriptor(), max_unsent_size_ + (awaits_transmission ? 0_B : kMaxQueuedSize));
+}
+
+bool RelayConnection::BlockIfBacklogged() {
+  if (awaits_transmission_ || unsent_size_ <= max_unsent_size_) return awaits_transmission_;
+  unsent_size_ = GetUnsentSize(descriptor());
+  if (unsent_size_ <= max_unsent_size_) return false;
+  SetAwaitsTransmission(true);
+  if (socket_.IsWritable()) SetAwaitsTransmission(false);
+  return awaits_transmission_;
+}
+
 bool RelayConnection::SendReplies() {
+  if (awaits_transmission_) SetAwaitsTransmission(false);
   while (!replies_.empty()) {
     const IoResult result = SendGathered();
     if (result.status != IoStatus::kOk) return !IsConnectionLost(result.status);
     flow_.MarkWritten();
+    unsent_size_ += 1_B * result.size;
     ConsumeSentBytes(result.size);
   }
   return true;

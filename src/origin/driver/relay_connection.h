@@ -21,6 +21,13 @@ class RelayConnection {
 
   int descriptor() const { return socket_.descriptor(); }
   size_t reply_count() const { return replies_.size(); }
+  // If true, call SendReplies once the socket is writable, and queue no media until then.
+  bool is_blocked() const { return !replies_.empty() || awaits_transmission_; }
+
+  // Blocks the connection if its socket holds over `max_unsent_size` bytes, and returns whether it
+  // does. Call it before choosing the next reply. A chosen reply cannot be overtaken, so the socket
+  // takes it whole: in parts, each would cost a wakeup.
+  bool BlockIfBacklogged();
 
   // `source` is null for a keepalive, and for a read that the origin cannot serve.
   void QueueReply(const RangeRead& read, std::shared_ptr<const MediaSource> source);
@@ -41,6 +48,8 @@ class RelayConnection {
   };
 
   void SetRelayRate(Rate rate);
+  // Sets the unsent size below which the socket is writable.
+  void SetAwaitsTransmission(bool awaits_transmission);
   // Sends as many replies as one system call takes.
   IoResult SendGathered();
   void ConsumeSentBytes(size_t size);
@@ -48,6 +57,9 @@ class RelayConnection {
   StreamSocket socket_;
   TrafficMeter::Flow flow_;
   BbrRestarter bbr_restarter_;
+  const Bytes max_unsent_size_;
+  Bytes unsent_size_;  // An estimate that is too high, unless it has just been read.
+  bool awaits_transmission_ = false;
   Rate relay_rate_;
   std::string partial_request_;
   std::deque<Reply> replies_;

@@ -50,6 +50,7 @@ Instant RelayCore::Flush(Instant now) {
 }
 
 void RelayCore::StepStream(RelayStream& stream, Instant now) {
+  stream.Prefetch();
   ViewerStatus viewer_status = PollViewer(stream, now);
   if (const std::optional<Instant> idle_time = effects_.CheckLeaseExpiry(stream, now)) {
     stream.viewer().MarkIdle(*idle_time);

@@ -27,6 +27,16 @@ RelayStream::RelayStream(StreamId id, RelayResources& resources)
       window_(id, resources),
       send_pacer_(plan_, window_, viewer_, resources) {}
 
+void RelayStream::Prefetch() const {
+  PrefetchObject(*this);
+  plan_.send_schedule.Prefetch();
+  plan_.fetch_schedule.Prefetch();
+  plan_.decoded_bound.Prefetch();
+  PrefetchBytes(plan_.splice_map.splices().data(), sizeof(pb::Splice));
+  PrefetchBytes(plan_.busy_scenes.data(), sizeof(BusyScene));
+  window_.Prefetch();
+}
+
 bool RelayStream::CanActivate(const RelayPlan& plan) const {
   const Bytes first_difference = plan_.splice_map.FindFirstDifference(plan.splice_map);
   if (plan.is_cache_fill || plan_.is_cache_fill) {

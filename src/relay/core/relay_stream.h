@@ -59,6 +59,9 @@ class RelayStream {
   AccessMonitor& access() { return access_; }
   OriginChoice& origins() { return origins_; }
 
+  // Starts loading the memory that a step reads, which has left the CPU's cache since the last.
+  void Prefetch() const;
+
   // False if `plan` contradicts bytes that the viewer has been sent.
   bool CanActivate(const RelayPlan& plan) const;
   // True if the stream has a viewer whose token is valid under `plan`.

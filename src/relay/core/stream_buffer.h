@@ -2,6 +2,7 @@
 
 #include <vector>
 
+#include "base/prefetch.h"
 #include "base/units.h"
 #include "relay/core/block_allocator.h"
 
@@ -36,6 +37,11 @@ class StreamBuffer {
 
   // The bytes from `offset`, which is in the window, to the end of its block.
   PoolExtent LocateOffset(Bytes offset) const;
+
+  // Starts loading the indexes of the first blocks.
+  void Prefetch() const {
+    if (!ring_.empty()) PrefetchObject(ring_[first_block_number_ & (ring_.size() - 1)]);
+  }
 
   // After this, and until the window exceeds `size` or shrinks, other threads may call LocateOffset
   // for offsets that an earlier Extend reached.

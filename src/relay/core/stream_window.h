@@ -23,6 +23,7 @@ class StreamWindow {
 
   Bytes sent_offset() const { return sent_offset_; }
   Bytes fetched_offset() const { return fetched_offset_; }
+  void Prefetch() const { own_buffer_.Prefetch(); }
 
   // Drops all bytes, and continues at `offset`.
   void Reset(Bytes offset);

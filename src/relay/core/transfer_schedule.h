@@ -3,6 +3,7 @@
 #include <optional>
 #include <vector>
 
+#include "base/prefetch.h"
 #include "base/units.h"
 #include "protocol/plan.pb.h"
 
@@ -24,6 +25,9 @@ class TransferSchedule {
 
   // How far a hop that is behind may advance in the `elapsed` time before `clock`.
   Bytes GetCatchUpSize(Duration clock, Duration elapsed, Bytes max_transfer_size) const;
+
+  // Starts loading the points near the last query.
+  void Prefetch() const { PrefetchBytes(&points_[cursor_], 2 * sizeof(Point)); }
 
   Bytes first_offset() const { return points_.front().offset; }
   Bytes last_offset() const { return points_.back().offset; }

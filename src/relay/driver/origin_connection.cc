@@ -3,9 +3,22 @@
 #include <algorithm>
 #include <vector>
 
+#include "capacity/media/batch_cycle.h"
 #include "node/driver/tcp_options.h"
 
 namespace wavelength {
+namespace {
+
+// The reader may already hold one TLS record of a payload.
+constexpr Bytes kMaxBufferedInputSize = 17_KiB;
+// Less than one offloaded packet saves no wakeup. Unread bytes occupy the receive window, so they
+// are at most half of the largest reply.
+constexpr Bytes kMinDeferredSize = 64_KiB;
+constexpr Bytes kMaxDeferredSize = kMaxReadSize / 2;
+// An origin's activity is noticed within half of a slot of the measurement.
+constexpr Duration kMaxInputDelay = kSlotTime / 2;
+
+}  // namespace
 
 OriginConnection::OriginConnection(std::string origin, DataNode& node, const PoolMemory& memory,
                                    RelayCore& core)
@@ -18,13 +31,15 @@ OriginConnection::OriginConnection(std::string origin, DataNode& node, const Poo
 void OriginConnection::AttachSocket(StreamSocket socket) {
   socket_ = std::move(socket);
   flow_.emplace(meter_, socket_.descriptor());
-  flow_->EnableIdleSkipping();
+  flow_->SetIdleSkipping(true);
 }
 
 void OriginConnection::Close() {
   flow_.reset();
   socket_ = StreamSocket();
   requests_.clear();
+  min_readable_size_ = 1_B;
+  poll_time_ = Instant::max();
   remaining_payload_size_ = 0_B;
   next_reply_size_ = 0;
 }
@@ -43,6 +58,7 @@ bool OriginConnection::SendRequests() {
 }
 
 bool OriginConnection::ReceiveReplies(Instant now) {
+  bool has_received = false;
   while (true) {
     TransferIovecs iovecs;
     if (remaining_payload_size_ > 0_B) AppendPayloadIovecs(iovecs);
@@ -51,13 +67,27 @@ bool OriginConnection::ReceiveReplies(Instant now) {
     const size_t capacity = remaining_payload_size_.count() + iovecs.back().iov_len;
     const IoResult result = socket_.ReadVector({iovecs.data(), iovecs.size()});
     if (flow_) flow_->MarkRead();
-    if (result.status != IoStatus::kOk) return !IsConnectionLost(result.status);
+    if (IsConnectionLost(result.status)) return false;
+    if (result.status != IoStatus::kOk) break;
+    has_received = true;
     activity_reporter_.ReportActivity(now);
     if (!ConsumeReceivedBytes(Bytes(static_cast<int64_t>(result.size)), now)) return false;
     if (result.size < capacity) break;
   }
-  if (remaining_payload_size_ > 0_B) core_.HandleOriginActivity(origin_, now);
+  const Bytes expected_size = has_received ? remaining_payload_size_ : 0_B;
+  if (expected_size > 0_B) core_.HandleOriginActivity(origin_, now);
+  DeferInputEvents(expected_size, now);
   return true;
+}
+
+// A paced origin sends a reply as many packets, and each would otherwise wake the worker.
+void OriginConnection::DeferInputEvents(Bytes expected_size, Instant now) {
+  Bytes size = std::min(expected_size - kMaxBufferedInputSize, kMaxDeferredSize);
+  if (size < kMinDeferredSize) size = 1_B;
+  poll_time_ = size > 1_B ? now + kMaxInputDelay : Instant::max();
+  if (std::exchange(min_readable_size_, size) == size) return;
+  socket_.SetMinReadableSize(size.count());
+  flow_->SetIdleSkipping(size == 1_B);
 }
 
 void OriginConnection::AppendPayloadIovecs(TransferIovecs& iovecs) {

@@ -30,8 +30,12 @@ class OriginConnection {
   // These two transfer until the socket would block, and return false if it has failed.
   bool SendRequests();
   bool ReceiveReplies(Instant now);
+  // When to call ReceiveReplies even if no poller reports input.
+  Instant poll_time() const { return poll_time_; }
 
  private:
+  // Makes the socket readable only once most of `expected_size` bytes have arrived.
+  void DeferInputEvents(Bytes expected_size, Instant now);
   void AppendPayloadIovecs(TransferIovecs& iovecs);
   // Accounts for received bytes: the rest of the payload, then the next frame. Returns false if
   // that frame is invalid.
@@ -45,6 +49,8 @@ class OriginConnection {
   StreamSocket socket_;
   std::optional<TrafficMeter::Flow> flow_;
   std::string requests_;
+  Bytes min_readable_size_ = 1_B;
+  Instant poll_time_ = Instant::max();
 
   ReadReplyFrame reply_{};
   Bytes remaining_payload_size_;  // Of reply_.

@@ -12,14 +12,14 @@
 namespace wavelength {
 
 // Holds the blocks of the largest transfer, and its framing.
-using TransferIovecs = boost::container::static_vector<iovec, 32>;
+using TransferIovecs = boost::container::static_vector<iovec, 64>;
 
 // The memory behind a BlockAllocator. A page becomes resident shortly before its first use.
 class PoolMemory {
  public:
   static Result<PoolMemory> Map(Bytes size, Bytes preallocated_size);
 
-  // `range` must not exceed RelayResources::max_transfer_size().
+  // `range` must not exceed RelayResources::max_write_size().
   void AppendIovecs(BufferRange range, TransferIovecs& iovecs) const;
 
  private:

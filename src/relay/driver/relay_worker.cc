@@ -54,13 +54,14 @@ void RelayWorker::SendReport(pb::StreamReport report) { reports_.push_back(std::
 void RelayWorker::AcceptViewer(ViewerConnectionId viewer, const MediaResponse& response) {
   ViewerConnection& connection = *viewers_.at(viewer);
   connection.BeginResponse(response, node_.name());
+  // The first event writes the header, unless the next Flush has written it with the body.
   // Without events the stream still advances at each step, and ends by kViewerSilenceTimeout.
   const Status status = thread_.AddSocket(connection.descriptor(), EPOLLIN | EPOLLOUT, viewer);
   if (!status) spdlog::warn("cannot poll a viewer's socket: {}", status.error().message);
 }
 
 void RelayWorker::RefuseViewer(ViewerConnectionId viewer, MediaRefusal refusal) {
-  viewers_.extract(viewer).mapped()->RefuseRequest(refusal, node_.name());
+  TakeViewer(viewer)->RefuseRequest(refusal, node_.name());
 }
 
 Bytes RelayWorker::WriteToViewer(ViewerConnectionId viewer, const MediaWrite& write) {
@@ -82,14 +83,21 @@ ViewerBacklog RelayWorker::GetViewerBacklog(ViewerConnectionId viewer) {
 }
 
 void RelayWorker::CloseViewer(ViewerConnectionId viewer, bool is_complete) {
-  auto entry = viewers_.extract(viewer);
+  std::shared_ptr<ViewerConnection> connection = TakeViewer(viewer);
   if (!is_complete) return;
-  ViewerConnection& connection = *entry.mapped();
   // Only the HTTP server writes output that waits for the viewer's window.
-  if (!connection.awaits_next_request() || connection.awaits_window())
-    return EndResponse(connection);
-  idle_viewers_.insert(std::move(entry));
+  if (!connection->awaits_next_request() || connection->awaits_window())
+    return EndResponse(*connection);
+  idle_viewers_.emplace(viewer, std::move(connection));
   idle_deadlines_.Push(ReadClock() + kViewerSilenceTimeout, viewer);
+}
+
+std::shared_ptr<ViewerConnection> RelayWorker::TakeViewer(ViewerConnectionId viewer) {
+  const auto entry = viewers_.find(viewer);
+  if (entry == viewers_.end()) return nullptr;
+  std::shared_ptr<ViewerConnection> connection = std::move(entry->second);
+  viewers_.erase(entry);
+  return connection;
 }
 
 void RelayWorker::HandleIdleViewerEvents(ViewerConnectionId viewer, uint32_t events) {
@@ -132,6 +140,9 @@ Instant RelayWorker::Flush(Instant now) {
     polled_viewers_.erase(viewer);
     HandleViewerEvents(viewer, EPOLLOUT, now);
   }
+  for (Origin& origin : origins_) {
+    if (origin.connection.poll_time() <= now) HandleOriginEvents(origin.connection, EPOLLIN, now);
+  }
   Instant flush_time = core_.Flush(now);
   while (idle_deadlines_.GetEarliestDeadline() <= now) {
     HandleIdleViewerEvents(idle_deadlines_.Pop(), EPOLLIN);
@@ -139,6 +150,7 @@ Instant RelayWorker::Flush(Instant now) {
   flush_time = std::min(
       {flush_time, window_polls_.GetEarliestDeadline(), idle_deadlines_.GetEarliestDeadline()});
   for (Origin& origin : origins_) {
+    flush_time = std::min(flush_time, origin.connection.poll_time());
     if (origin.connection.SendRequests()) continue;
     core_.HandleOriginFailure(origin.connection.origin(), now);
     flush_time = now;

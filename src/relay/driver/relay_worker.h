@@ -1,5 +1,6 @@
 #pragma once
 
+#include <boost/unordered/unordered_flat_map.hpp>
 #include <deque>
 #include <functional>
 #include <memory>
@@ -41,6 +42,9 @@ class RelayWorker final : RelayEffects, WorkerThread::Handler {
   RelayWorkerStatus GetStatus() const;
 
  private:
+  using ViewerTable =
+      boost::unordered_flat_map<ViewerConnectionId, std::shared_ptr<ViewerConnection>>;
+
   struct Origin {
     Origin(const std::string& name, RelayWorker& worker)
         : connection(name, worker.node_, worker.memory_, worker.core_) {}
@@ -63,6 +67,7 @@ class RelayWorker final : RelayEffects, WorkerThread::Handler {
   void HandleSocketEvents(uint64_t tag, uint32_t events, Instant now) override;
   Instant Flush(Instant now) override;
 
+  std::shared_ptr<ViewerConnection> TakeViewer(ViewerConnectionId viewer);
   void HandleViewerEvents(ViewerConnectionId viewer, uint32_t events, Instant now);
   // Passes a connection with a pipelined call back to the HTTP server.
   void ReturnConnection(ViewerConnectionId viewer, Instant now);
@@ -82,9 +87,9 @@ class RelayWorker final : RelayEffects, WorkerThread::Handler {
   const LinkPacer& ingress_pacer_;
   const StopHandler handle_stop_;
   RelayCore core_;
-  std::unordered_map<ViewerConnectionId, std::shared_ptr<ViewerConnection>> viewers_;
+  ViewerTable viewers_;
   // Those whose response the core has completed, while they await their next request.
-  std::unordered_map<ViewerConnectionId, std::shared_ptr<ViewerConnection>> idle_viewers_;
+  ViewerTable idle_viewers_;
   DeadlineQueue<ViewerConnectionId> idle_deadlines_;
   DeadlineQueue<ViewerConnectionId> window_polls_;
   std::unordered_set<ViewerConnectionId> polled_viewers_;  // Those in window_polls_.

@@ -6,6 +6,8 @@
 #include <algorithm>
 #include <array>
 
+#include "base/prefetch.h"
+#include "net/records/iovec_range.h"
 #include "protocol/header_names.h"
 #include "relay/driver/media_http.h"
 #include "relay/driver/stop_parser.h"
@@ -14,6 +16,7 @@ namespace wavelength {
 namespace {
 
 constexpr std::string_view kLastChunk = "0\r\n\r\n";
+constexpr std::string_view kChunkEndAndLastChunk = "\r\n0\r\n\r\n";
 constexpr Bytes kMaxTlsRecordSize = 16_KiB;
 // Of one record, with any cipher, and of a KeyUpdate before it.
 constexpr Bytes kMaxTlsRecordOverhead = 128_B;
@@ -95,7 +98,7 @@ void ViewerConnection::BeginResponse(MediaResponse response, std::string_view re
   is_chunked_ = is_chunked && !options_.is_head;
   is_half_closed_ = socket_.HasPeerClosed();
   response_time_ = ReadClock();
-  WritePendingOutput();
+  is_header_deferred_ = true;
 }
 
 bool ViewerConnection::IsHalfClosed() {
@@ -107,17 +110,18 @@ bool ViewerConnection::IsHalfClosed() {
 Bytes ViewerConnection::WriteBody(const PoolMemory& memory, BufferRange range, bool is_last) {
   bbr_restarter_.RestartIfDueAndUncongested(ReadClock());
   if (cmaf_body_) return WriteCmafFrames(memory, range, is_last);
-  Bytes size = WriteWithinChunk(memory, range);
+  Bytes size = WriteWithinChunk(memory, range, is_last);
   const bool needs_next_chunk = is_chunked_ && remaining_chunk_size_ == 0_B && size < range.size;
-  if (needs_next_chunk) size += WriteWithinChunk(memory, range.DropPrefix(size));
+  if (needs_next_chunk) size += WriteWithinChunk(memory, range.DropPrefix(size), is_last);
   if (is_last && size == range.size) EndBody();
   return size;
 }
 
 // It accepts all of `range` or nothing, so pending_output_ holds at most one range and one frame.
 Bytes ViewerConnection::WriteCmafFrames(const PoolMemory& memory, BufferRange range, bool is_last) {
-  WritePendingOutput();
-  if (!pending_output_.empty()) return 0_B;
+  if (!is_header_deferred_) WritePendingOutput();
+  if (!is_header_deferred_ && !pending_output_.empty()) return 0_B;
+  const size_t chunk_offset = pending_output_.size();
   TransferIovecs iovecs;
   memory.AppendIovecs(range, iovecs);
   cmaf_body_->AppendInput({iovecs.data(), iovecs.size()}, range.size);
@@ -126,10 +130,10 @@ Bytes ViewerConnection::WriteCmafFrames(const PoolMemory& memory, BufferRange ra
   const size_t header_size = pending_output_.size();
   cmaf_body_->WriteFrames(is_last, pending_output_);
   if (const size_t size = pending_output_.size() - header_size; size == 0) {
-    pending_output_.clear();
+    pending_output_.resize(chunk_offset);
   } else if (is_chunked_) {
-    fmt::format_to(&pending_output_[std::exchange(chunk_terminator_, "\r\n").size()], "{:08x}",
-                   static_cast<uint32_t>(size));
+    const size_t size_offset = chunk_offset + std::exchange(chunk_terminator_, "\r\n").size();
+    fmt::format_to(&pending_output_[size_offset], "{:08x}", static_cast<uint32_t>(size));
   }
   if (is_last) cmaf_body_.reset();
   is_last ? EndBody() : WritePendingOutput();
@@ -138,30 +142,40 @@ Bytes ViewerConnection::WriteCmafFrames(const PoolMemory& memory, BufferRange ra
   return range.size;
 }
 
-Bytes ViewerConnection::WriteWithinChunk(const PoolMemory& memory, BufferRange range) {
+Bytes ViewerConnection::WriteWithinChunk(const PoolMemory& memory, BufferRange range,
+                                         bool is_last) {
+  bool ends_body = false;
   if (is_chunked_) {
     if (remaining_chunk_size_ == 0_B) {
       remaining_chunk_size_ = range.size;
       fmt::format_to(std::back_inserter(pending_output_), "{}{:x}\r\n",
                      std::exchange(chunk_terminator_, "\r\n"), range.size.count());
     }
+    ends_body = is_last && range.size == remaining_chunk_size_;
     range.size = std::min(range.size, remaining_chunk_size_);
   }
-  const Bytes size = CopyBody(memory, range);
+  const Bytes size = CopyBody(memory, range, ends_body ? kChunkEndAndLastChunk : "");
   flow_->MarkWritten();
   remaining_chunk_size_ -= size;
   return size;
 }
 
-Bytes ViewerConnection::CopyBody(const PoolMemory& memory, BufferRange range) {
-  const Bytes total_size = Bytes(std::ssize(pending_output_)) + range.size;
+Bytes ViewerConnection::CopyBody(const PoolMemory& memory, BufferRange range,
+                                 std::string_view body_end) {
+  const Bytes total_size = 1_B * (pending_output_.size() + body_end.size()) + range.size;
   if (LimitToWindow(total_size) < total_size) return CopyBodyInParts(memory, range);
   TransferIovecs iovecs{iovec{pending_output_.data(), pending_output_.size()}};
   memory.AppendIovecs(range, iovecs);
+  if (!body_end.empty()) iovecs.push_back(MakeIovec(body_end));
   const size_t written_size = WriteToSocket({iovecs.data(), iovecs.size()}, total_size);
   const size_t framing_size = std::min(written_size, pending_output_.size());
   pending_output_.erase(0, framing_size);
   Bytes size(static_cast<int64_t>(written_size - framing_size));
+  if (size > range.size) {
+    pending_output_ = body_end.substr((size - range.size).count());
+    is_chunked_ = false;
+    return range.size;
+  }
   // TLS has already encrypted the next record, so a rendition switch must not change its bytes.
   if (socket_.is_encrypted()) size += CopyToPendingOutput(memory, range.DropPrefix(size));
   return size;
@@ -271,6 +285,7 @@ void ViewerConnection::EndResponse() {
 }
 
 void ViewerConnection::WritePendingOutput() {
+  is_header_deferred_ = false;
   if (pending_output_.empty()) return;
   const Bytes size = LimitToWindow(Bytes(std::ssize(pending_output_)));
   const iovec buffer{pending_output_.data(), static_cast<size_t>(size.count())};
@@ -278,6 +293,9 @@ void ViewerConnection::WritePendingOutput() {
 }
 
 ViewerBacklog ViewerConnection::PollBacklog() {
+  // A write usually follows, and its cache misses overlap the system call.
+  PrefetchObject(*this);
+  socket_.PrefetchWriteState();
   const TcpSendState state = GetTcpSendState(descriptor());
   if (state.is_transmission_delayed && !state.is_window_closed) PushUnsentBytes(descriptor());
   const Bytes size = state.unacknowledged_size + Bytes(std::ssize(pending_output_));

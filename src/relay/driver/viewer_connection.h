@@ -48,6 +48,7 @@ class ViewerConnection {
   const std::string& peer_ip() const { return options_.peer_ip; }
 
   void RefuseRequest(MediaRefusal refusal, std::string_view relay);
+  // The header leaves with the next write, or with WritePendingOutput.
   void BeginResponse(MediaResponse response, std::string_view relay);
   // Returns the size accepted. A failed connection accepts nothing, and its poller reports it.
   // Once the last range is accepted, it calls EndBody.
@@ -86,8 +87,9 @@ class ViewerConnection {
   void ReturnSocket();
   // These return the size accepted.
   Bytes WriteCmafFrames(const PoolMemory& memory, BufferRange range, bool is_last);
-  Bytes WriteWithinChunk(const PoolMemory& memory, BufferRange range);
-  Bytes CopyBody(const PoolMemory& memory, BufferRange range);
+  Bytes WriteWithinChunk(const PoolMemory& memory, BufferRange range, bool is_last);
+  // `body_end` follows `range` in the same write. If none of it is accepted, EndBody writes it.
+  Bytes CopyBody(const PoolMemory& memory, BufferRange range, std::string_view body_end);
   Bytes CopyBodyInParts(const PoolMemory& memory, BufferRange range);
   // Moves up to one TLS record of `range` to pending_output_, and returns its size.
   Bytes CopyToPendingOutput(const PoolMemory& memory, BufferRange range);
@@ -107,7 +109,8 @@ class ViewerConnection {
   bool awaits_window_ = false;
   Instant write_time_;  // Only with Options::writes_within_window.
   int input_read_count_ = 0;
-  std::string input_;  // At most kMaxStopRequestSize bytes.
+  std::string input_;                // At most kMaxStopRequestSize bytes.
+  bool is_header_deferred_ = false;  // Until the first WritePendingOutput.
   bool is_chunked_ = false;
   bool is_half_closed_ = false;
   bool has_next_request_ = false;

@@ -40,7 +40,7 @@ PaddingSocket::PaddingSocket(const Executor& executor, StreamSocket socket, Traf
       bbr_restarter_(descriptor()) {
   EnableTcpKeepalive(descriptor());
   // See SetReceiveThreshold.
-  if (socket_.stream().is_encrypted()) flow_.EnableIdleSkipping();
+  if (socket_.stream().is_encrypted()) flow_.SetIdleSkipping(true);
 }
 
 Task<Status> PaddingSocket::SendPreamble(std::string preamble) {
