@@ -179,6 +179,7 @@ TEST_F(SlowOriginTest, ReadsSustainASceneFarAboveTheMeanRate) {
 }
 
 TEST_F(SlowOriginTest, ReadsCoverAtMostHalfASecondOfAStreamOnASlowPath) {
+  queueing_delay_ = 110ms;  // A reply takes longer than a path without a queue may.
   pb::StreamPlan plan = MakePlan(1);
   plan.set_relay_buffer_bytes((kRate * 5s).count());
   const Viewer& viewer = PlayStream(plan);
@@ -187,6 +188,34 @@ TEST_F(SlowOriginTest, ReadsCoverAtMostHalfASecondOfAStreamOnASlowPath) {
     ASSERT_LE(last_read_.size, kRate * 500ms) << ToSeconds(clock);
   }
   EXPECT_GE(viewer.size(), kRate * 29s);
+}
+
+TEST_F(SlowOriginTest, ReadsOnALightlyUsedPathAreLargeUntilItsRepliesAreSlow) {
+  pb::StreamPlan plan = MakePlan(1);
+  plan.set_relay_buffer_bytes((kRate * 5s).count());
+  PlayStream(plan);
+  RunWithActiveOrigins(30s);
+  const int64_t read_count = core_.counters().read_count;
+  RunWithActiveOrigins(10s);
+  EXPECT_LE(core_.counters().read_count - read_count, 6);
+  queueing_delay_ = 400ms;
+  RunWithActiveOrigins(4s);
+  for (int i = 0; i < 50; ++i) {
+    RunWithActiveOrigins(100ms);
+    ASSERT_LE(last_read_.size, kRate * 500ms);
+  }
+}
+
+TEST_F(RelayCoreTest, AWriteThatHasWaitedForTheLinkAddsNoStep) {
+  std::vector<const Viewer*> viewers;
+  for (StreamId id = 1; id <= 64; ++id)
+    viewers.push_back(&PlayStream(MakeConstantRatePlan(id, kRate, 60s, /*lead=*/3s)));
+  RunFor(30s);
+  resources_.egress_pacer().SetRate(kRate * 66);
+  const int64_t write_count = core_.counters().write_count;
+  RunFor(9600ms);
+  EXPECT_LE(core_.counters().write_count - write_count, 64 * 11);
+  for (const Viewer* viewer : viewers) EXPECT_GE(viewer->size(), kRate * 38s);
 }
 
 }  // namespace

@@ -114,7 +114,11 @@ RelayStream* OriginFetcher::HandleReply(const std::string& origin, ReadId id, Re
   PendingReads& reads = path.reads;
   RelayStream* stream = FindReader(reads, id);
   if (const auto read = reads.find(id); read != reads.end()) {
-    if (status == ReadStatus::kOk) read->second.metered_read.MarkDelivered();
+    if (status == ReadStatus::kOk) {
+      read->second.metered_read.MarkDelivered();
+      path.reply_rate =
+          read->second.size / std::max<Duration>(now - read->second.request_time, 1ms);
+    }
     path.answered_request_time = std::max(path.answered_request_time, read->second.request_time);
     reads.erase(read);
   }
@@ -254,21 +258,23 @@ void OriginFetcher::CancelStaleReads(const std::string& origin, OriginPath& path
   }
 }
 
-Bytes OriginFetcher::ComputeMaxReadSize(RelayStream& stream) {
+Bytes OriginFetcher::ComputeMaxReadSize(RelayStream& stream, Instant now) {
   const std::string& origin = stream.origins().current();
   const std::optional<Rate> path_rate = GetOriginMeter(origin).FindRecentRate();
   if (!path_rate) return resources_.max_transfer_size();
   const TransferSchedule& schedule = stream.plan().fetch_schedule;
   constexpr Duration kInterval = kMinGuardTime / 2;
   const Duration end_clock = schedule.GetTime(stream.window().GetRequestedOffset()) + kInterval;
+  // A path with few streams can carry far more than it does, which its last reply shows.
+  const Rate proven_rate = IsCongested(origin, now) ? Rate() : paths_[origin].reply_rate;
   const Bytes size =
-      std::max(*path_rate * GetMaxReadTime(origin),
+      std::max(std::max(*path_rate, proven_rate) * GetMaxReadTime(origin),
                schedule.GetCatchUpSize(end_clock, kInterval, /*max_transfer_size=*/0_B));
   return std::clamp(size, resources_.allocator().block_size(), resources_.max_transfer_size());
 }
 
 Bytes OriginFetcher::ChooseReadSize(RelayStream& stream, Bytes due_size, Instant now) {
-  const Bytes max_size = ComputeMaxReadSize(stream);
+  const Bytes max_size = ComputeMaxReadSize(stream, now);
   due_size = std::min(due_size, max_size);
   if (stream.plan().is_cache_fill) return due_size;
   const Bytes offset = stream.window().GetRequestedOffset();
@@ -302,7 +308,7 @@ void OriginFetcher::RequestNextRange(RelayStream& stream, Instant now) {
   const SourcePosition source = *splice_map.LocateOffset(offset);
   const Instant deadline = ComputeReadDeadline(stream, offset, now);
   paths_[stream.origins().current()].reads.emplace(
-      id, PendingRead{stream.id(), offset, now, deadline,
+      id, PendingRead{stream.id(), offset, size, now, deadline,
                       GetOriginMeter(stream.origins().current()).StartRead(size)});
   monitor_.RecordRequest(stream.origins().current(), now);
   resources_.ingress_pacer().ConsumeBytes(size, now);

@@ -58,6 +58,7 @@ class OriginFetcher {
   struct PendingRead {
     StreamId stream_id = 0;
     Bytes offset;
+    Bytes size;
     Instant request_time;
     Instant deadline;
     OriginMeter::Read metered_read;
@@ -69,6 +70,7 @@ class OriginFetcher {
     PendingReads reads;
     Instant answered_request_time = Instant::min();  // Of the newest read that has been answered.
     Instant overdue_time = Instant::min();  // When a read last waited until near its deadline.
+    Rate reply_rate;  // The size of the last reply, over the time from its request.
   };
 
   OriginMeter& GetOriginMeter(const std::string& origin);
@@ -96,7 +98,7 @@ class OriginFetcher {
   void CancelStaleReads(const std::string& origin, OriginPath& path, Instant now);
   // A read cannot be preempted, so on a slow path a large one would delay more urgent ones. A
   // read of this size can still use the whole path, and sustains the stream despite a queue.
-  Bytes ComputeMaxReadSize(RelayStream& stream);
+  Bytes ComputeMaxReadSize(RelayStream& stream, Instant now);
   // Returns 0 to postpone the read of `due_size` bytes.
   Bytes ChooseReadSize(RelayStream& stream, Bytes due_size, Instant now);
   void RequestNextRange(RelayStream& stream, Instant now);

@@ -10,16 +10,18 @@ namespace {
 constexpr Bytes kBlockSize = 32_KiB;
 constexpr Bytes kMinBlockSize = 1_KiB;
 constexpr Bytes kPoolHeadroom = 48_MiB;
+// The longest step of a stream of 8 Mb/s is one write.
+constexpr Bytes kMaxWriteSize = kMaxReadSize * 2;
 
 Bytes ScaleSize(Bytes size, double byte_scale) {
   return std::clamp(size.ScaleBy(byte_scale), kMinBlockSize, size);
 }
 
 // A transfer cannot be preempted, so on a slow link a large one would delay more urgent ones.
-Bytes ComputeMaxTransferSize(Rate link_rate, double byte_scale) {
+Bytes ComputeMaxTransferSize(Rate link_rate, Bytes max_size, double byte_scale) {
   constexpr Duration kMaxTransferTime = 40ms;
   return std::clamp(link_rate * kMaxTransferTime, ScaleSize(kBlockSize, byte_scale),
-                    ScaleSize(kMaxReadSize, byte_scale));
+                    ScaleSize(max_size, byte_scale));
 }
 
 }  // namespace
@@ -30,7 +32,10 @@ RelayResources::RelayResources(Bytes buffer_size, Rate ingress_rate, Rate egress
                  buffer_size + ScaleSize(kPoolHeadroom, byte_scale)),
       ingress_pacer_(ingress_rate),
       egress_pacer_(egress_rate),
-      max_transfer_size_(ComputeMaxTransferSize(std::min(ingress_rate, egress_rate), byte_scale)) {}
+      max_transfer_size_(
+          ComputeMaxTransferSize(std::min(ingress_rate, egress_rate), kMaxReadSize, byte_scale)),
+      max_write_size_(
+          ComputeMaxTransferSize(std::min(ingress_rate, egress_rate), kMaxWriteSize, byte_scale)) {}
 
 void RelayResources::PublishCacheFill(StreamId id, std::shared_ptr<const CachedRendition> cache) {
   const std::lock_guard lock(cache_mutex_);

@@ -57,8 +57,10 @@ class RelayResources {
   BatchClock& batch_clock() { return batch_clock_; }
   LeadPacer& lead_pacer() { return lead_pacer_; }
   DeliveryMeter& delivery_meter() { return delivery_meter_; }
-  // The largest read from an origin, and the largest write to a viewer.
+  // The largest read from an origin.
   Bytes max_transfer_size() const { return max_transfer_size_; }
+  // The largest write to a viewer. It is at most twice that.
+  Bytes max_write_size() const { return max_write_size_; }
 
   // A link of the relay is overcommitted, and the leader, which runs, cannot send it new plans.
   void RecordIsolation(Instant now) { isolation_end_ = now + 3 * kForwardingInterval; }
@@ -80,6 +82,7 @@ class RelayResources {
   DeliveryMeter delivery_meter_;
   std::atomic<Instant> isolation_end_{Instant::min()};
   const Bytes max_transfer_size_;
+  const Bytes max_write_size_;
   mutable std::mutex cache_mutex_;
   std::unordered_map<StreamId, std::shared_ptr<const CachedRendition>> cache_fills_;
 };

@@ -48,8 +48,8 @@ Instant ViewerSender::Flush(Instant now) {
     const Bytes burst_size =
         resources_.batch_clock().GetTiming()
             ? std::max(pacer.GetRate() * pacer.max_burst(), resources_.allocator().block_size())
-            : resources_.max_transfer_size();
-    WriteNextRange(*stream, std::min(resources_.max_transfer_size(), burst_size), now);
+            : resources_.max_write_size();
+    WriteNextRange(*stream, std::min(resources_.max_write_size(), burst_size), now);
   }
   return Instant::max();
 }
@@ -74,6 +74,8 @@ void ViewerSender::WriteNextRange(RelayStream& stream, Bytes max_size, Instant n
   resources_.egress_pacer().ConsumeBytes(size, now);
   counters_.sent_byte_count += size.count();
   ++counters_.write_count;
+  // The write waits no longer. An extra step would double the writes of a busy link.
+  if (window.sent_offset() >= stream.GetSendTarget()) stream.queue_state().needs_extra_step = false;
   if (size == write->range.size) EnqueueStream(stream, now);
 }
 
