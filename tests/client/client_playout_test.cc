@@ -65,6 +65,22 @@ TEST_F(StalledClientTest, AdoptsANewClockOnceItIsFarBehindTheRelays) {
   EXPECT_EQ(GetLastCall().report->stall_time, 2800ms);
 }
 
+TEST_F(ClientCoreTest, LocatesAfterAStallIfItIsAheadOfItsRelaysClock) {
+  StartPlayback(30);
+  core.HandleMediaFailure(MediaFailure::kConnectionLost, now);
+  EXPECT_EQ(core.GetClientPosition(now + 1s).playout, 1s);
+  AcceptConnection(-2s);
+  for (int write_index = 0; write_index < 6; ++write_index) {
+    DeliverFrames(0);
+    AdvanceClock(550ms);
+  }
+  ASSERT_EQ(event_times[kStalled].size(), 1);
+  DeliverFrames(10);
+  EXPECT_FALSE(media_offset);
+  AdvanceClock(ComputeRetryDelay(2));
+  EXPECT_FALSE(GetLastCall().client_position->is_playing);
+}
+
 TEST_F(ClientCoreTest, RejectsARelayClockPastItsStoppedPosition) {
   core.Start(now);
   SendReply(MakeAdmission());

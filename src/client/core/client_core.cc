@@ -355,8 +355,11 @@ void ClientCore::HandleMediaData(Bytes size, std::span<const ParsedFrame> frames
 
 void ClientCore::RestartClockIfBuffered(Instant now) {
   const Duration relay_clock_lead = now - relay_clock_zero_ - buffer().position();
+  // A client that is ahead of the plan would stall again at each write.
+  const bool is_off_plan =
+      relay_clock_lead > kMaxRelayClockLead || relay_clock_lead < -kMaxClientClockLead;
   // Another call so soon after a locate would exceed the bound of a failover.
-  if (relay_clock_lead > kMaxRelayClockLead && now > locate_time_ + kFailoverGuardTime) {
+  if (is_off_plan && now > locate_time_ + kFailoverGuardTime) {
     is_relay_alive_ = true;
     return ReconnectMedia(now);
   }
@@ -518,7 +521,7 @@ void ClientCore::SendDueAttempt(Instant now) {
   const bool carries_report =
       retrier_.kind() == StreamCallKind::kHeartbeat || retrier_.kind() == StreamCallKind::kStop;
   if (carries_report && !call_report_) call_report_ = reporter_.TakeReport();
-  effects_.SendCall(*attempt, BuildCall(*attempt));
+  effects_.SendCall(*attempt, BuildCall(*attempt, now));
 }
 
 bool ClientCore::RequestsMedia(StreamCallKind kind) const {
@@ -527,7 +530,12 @@ bool ClientCore::RequestsMedia(StreamCallKind kind) const {
   return kind == StreamCallKind::kSeek || kind == StreamCallKind::kLocate;
 }
 
-StreamCall ClientCore::BuildCall(const CallAttempt& attempt) const {
+ClientPosition ClientCore::GetClientPosition(Instant now) const {
+  return {buffer().received_offset(), playout_.ExtrapolatePosition(now), received_rendition_,
+          is_playing()};
+}
+
+StreamCall ClientCore::BuildCall(const CallAttempt& attempt, Instant now) const {
   StreamCall call = stream_ ? StreamCall{.stream_id = stream_->stream_id} : request_;
   call.kind = *retrier_.kind();
   call.sequence = attempt.sequence;
@@ -537,8 +545,7 @@ StreamCall ClientCore::BuildCall(const CallAttempt& attempt) const {
     call.position = std::max(std::min(*seek_position_, stream_->title_duration - 1ms), 0us);
   }
   if (call.kind == StreamCallKind::kPause || call.kind == StreamCallKind::kLocate) {
-    call.client_position = {buffer().received_offset(), buffer().position(), received_rendition_,
-                            is_playing()};
+    call.client_position = GetClientPosition(now);
   }
   if (call.kind == StreamCallKind::kLocate) {
     call.playback_index = stream_->playback_index;

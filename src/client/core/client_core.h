@@ -57,6 +57,9 @@ class ClientCore final : private PlayoutListener {
   // Brings buffer() up to date, as every other call does.
   void AdvancePlayout(Instant now);
   Bytes GetFreeSpace() const;
+  // What a locate states. The driver renews it after a handshake, which a busy relay can delay by
+  // seconds: the plan would be that much behind the playout clock.
+  ClientPosition GetClientPosition(Instant now) const;
   const PlayoutBuffer& buffer() const { return playout_.buffer(); }
   const ClientTimeouts& timeouts() const { return timeouts_; }
   bool AwaitsReply(const CallAttempt& attempt) const { return retrier_.IsCurrent(attempt); }
@@ -104,7 +107,7 @@ class ClientCore final : private PlayoutListener {
   CallRoute ChooseRoute(StreamCallKind kind) const;
   void SendDueAttempt(Instant now);
   bool RequestsMedia(StreamCallKind kind) const;
-  StreamCall BuildCall(const CallAttempt& attempt) const;
+  StreamCall BuildCall(const CallAttempt& attempt, Instant now) const;
 
   bool NamesPendingRelay(const CallAttempt& attempt, const StreamReply& reply) const;
   void ApplyDeferredReply(Instant now);

@@ -22,6 +22,10 @@ void Playout::StopClock() {
   is_playing_ = false;
 }
 
+Duration Playout::ExtrapolatePosition(Instant now) const {
+  return is_playing_ ? now - *clock_zero_ : buffer_.position();
+}
+
 void Playout::StallIfAheadOfRelay(Duration relay_clock, Instant time) {
   if (!is_playing_) return;
   const Duration lead = time - *clock_zero_ - relay_clock;

@@ -28,6 +28,8 @@ class Playout {
   // Sets the clock to `clock` as of `time`. Playback starts when it reaches buffer().position().
   void StartClock(Duration clock, Instant time);
   void StopClock();
+  // The position at `now`, unless a stall precedes that.
+  Duration ExtrapolatePosition(Instant now) const;
   void set_start_lead(Duration lead) { start_lead_ = lead; }
   void set_burst_end_offset(Bytes offset) { burst_end_offset_ = offset; }
   // Whether the buffer holds that much video and the bytes before that offset, or is half full

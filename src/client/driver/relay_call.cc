@@ -15,12 +15,11 @@ constexpr size_t kMaxResponseSize = 1 << 20;
 
 }  // namespace
 
-RelayCall::RelayCall(ClientContext& context, const UrlParts& url, const HttpRequest& request,
+RelayCall::RelayCall(ClientContext& context, UrlParts url, RequestBuilder build_request,
                      Bytes media_offset)
     : context_(context),
-      base_url_(url.base_url),
-      is_https_(url.is_https),
-      request_text_(FormatRequestHeader(request, url.address, GetPathPrefix(url)) + request.body),
+      url_(std::move(url)),
+      build_request_(std::move(build_request)),
       media_offset_(media_offset),
       timer_(context.loop.executor()) {}
 
@@ -72,9 +71,12 @@ void RelayCall::SendRequest(Result<StreamSocket> socket) {
 
 Status RelayCall::WriteRequest(StreamSocket& socket) {
   request_time_ = ReadClock();
+  const HttpRequest request = build_request_();
+  const std::string text =
+      FormatRequestHeader(request, url_.address, GetPathPrefix(url_)) + request.body;
   // The send buffer of a connection without a pending request holds the whole request.
-  const IoResult result = socket.Write(request_text_);
-  if (result.status != IoStatus::kOk || result.size != request_text_.size()) {
+  const IoResult result = socket.Write(text);
+  if (result.status != IoStatus::kOk || result.size != text.size()) {
     return MakePeerClosedError();
   }
   return context_.poller.AddSocket(socket.descriptor(), *this);
@@ -151,7 +153,7 @@ void RelayCall::FailCall(const Error& error) {
   if (!handler_) return;
   connector_.reset();
   if (socket_ || ending_media_) SetResetOnClose(ReleaseSocket().descriptor(), true);
-  std::exchange(handler_, nullptr)(error.WithContext(base_url_));
+  std::exchange(handler_, nullptr)(error.WithContext(url_.base_url));
 }
 
 StreamSocket RelayCall::ReleaseSocket() {

@@ -26,10 +26,11 @@ struct RelayResponse {
 class RelayCall final : public std::enable_shared_from_this<RelayCall>, private SocketListener {
  public:
   using Handler = std::function<void(Result<RelayResponse> response)>;
+  using RequestBuilder = std::function<HttpRequest()>;
 
   // `context` must outlive the call. `media_offset` is where media in the response must start.
-  RelayCall(ClientContext& context, const UrlParts& url, const HttpRequest& request,
-            Bytes media_offset);
+  // `build_request` is called once the connection is open.
+  RelayCall(ClientContext& context, UrlParts url, RequestBuilder build_request, Bytes media_offset);
   ~RelayCall() override;
 
   // Calls `handler` once within `timeout`, never from within this call. It may destroy this object.
@@ -41,7 +42,9 @@ class RelayCall final : public std::enable_shared_from_this<RelayCall>, private 
   // Both are false for a connection that has carried an earlier call, since its relay may have
   // failed.
   bool is_connected() const { return is_in_tls_handshake() || (socket_ && is_new_connection_); }
-  bool has_completed_tls_handshake() const { return socket_ && is_https_ && is_new_connection_; }
+  bool has_completed_tls_handshake() const {
+    return socket_ && url_.is_https && is_new_connection_;
+  }
   // Requires is_in_tls_handshake(). This object must then be destroyed.
   std::shared_ptr<RelayConnector> ReleaseConnector();
 
@@ -60,9 +63,8 @@ class RelayCall final : public std::enable_shared_from_this<RelayCall>, private 
   StreamSocket ReleaseSocket();
 
   ClientContext& context_;
-  const std::string base_url_;
-  const bool is_https_;
-  const std::string request_text_;
+  const UrlParts url_;
+  const RequestBuilder build_request_;
   const Bytes media_offset_;
   boost::asio::steady_timer timer_;
   Handler handler_;

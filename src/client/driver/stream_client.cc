@@ -82,17 +82,27 @@ Task<> StreamClient::RunControllerCall(std::weak_ptr<StreamClient> client,
   }
 }
 
-void StreamClient::SendRelayCall(const CallAttempt& attempt, const StreamCall& call) {
+HttpRequest StreamClient::BuildRelayRequest(StreamCall call, bool requests_media) const {
+  if (call.kind == StreamCallKind::kLocate && requests_media) {
+    call.client_position = core_.GetClientPosition(ReadClock());
+  }
   HttpRequest request = EncodeStreamCall(call, credentials_);
-  if (attempt.requests_media) {
+  if (requests_media) {
     const char separator = request.target.find('?') == std::string::npos ? '?' : '&';
     request.target += fmt::format("{}{}=1", separator, kWithMediaParameter);
     if (call.kind == StreamCallKind::kPlay) request.headers.Add("Connection", kFillerOption);
   }
+  return request;
+}
+
+void StreamClient::SendRelayCall(const CallAttempt& attempt, const StreamCall& call) {
   const UrlParts url = SplitUrlOrEmpty(attempt.server.relay_url);
-  if (call.kind == StreamCallKind::kStop && SendMediaStop(attempt, url, request)) return;
+  RelayCall::RequestBuilder build_request =
+      std::bind_front(&StreamClient::BuildRelayRequest, this, call, attempt.requests_media);
+  if (call.kind == StreamCallKind::kStop && SendMediaStop(attempt, url, build_request())) return;
   const Bytes offset = call.kind == StreamCallKind::kLocate ? call.client_position->offset : 0_B;
-  const auto relay_call = std::make_shared<RelayCall>(context_, url, request, offset);
+  const auto relay_call =
+      std::make_shared<RelayCall>(context_, url, std::move(build_request), offset);
   relay_calls_.push_back({attempt, relay_call});
   RelayCall::Handler handler = [client = weak_from_this(), attempt,
                                 url](Result<RelayResponse> response) {
@@ -101,8 +111,9 @@ void StreamClient::SendRelayCall(const CallAttempt& attempt, const StreamCall& c
       self->ScheduleTimer();
     }
   };
-  const bool can_pipeline =
-      request.method == "PATCH" || (call.kind == StreamCallKind::kLocate && attempt.requests_media);
+  const bool can_pipeline = call.kind == StreamCallKind::kSeek ||
+                            call.kind == StreamCallKind::kPause ||
+                            (call.kind == StreamCallKind::kLocate && attempt.requests_media);
   if (can_pipeline && closed_media_ && closed_media_->accepts_pipelining() &&
       SplitUrlOrEmpty(media_location_).address == url.address) {
     return relay_call->Start(*std::exchange(closed_media_, std::nullopt), attempt.timeout,

@@ -97,6 +97,7 @@ class StreamClient final : public std::enable_shared_from_this<StreamClient>,
                                   HttpCallOptions options);
   // Returns false if no media connection to the server of `url` can carry `request`.
   bool SendMediaStop(const CallAttempt& attempt, const UrlParts& url, const HttpRequest& request);
+  HttpRequest BuildRelayRequest(StreamCall call, bool requests_media) const;
   void SendRelayCall(const CallAttempt& attempt, const StreamCall& call);
   void HandleRelayResponse(const CallAttempt& attempt, const UrlParts& url,
                            Result<RelayResponse> response);
