@@ -23,6 +23,7 @@ so [the manual](../README.md#documentation) holds where they differ. [`bugs/`](b
 |---|---|
 | [One primitive for start, seek, resume, failover and renegotiation](one-plan-primitive.md) | In use |
 | [The ledger: representation and speed](admission-ledger.md) | In use |
+| [The ledger's unit](ledger-unit.md) | In use |
 | [A path as a list of claims](claims.md) | In use |
 | [One table of plan options](plan-options.md) | In use |
 | [Narrow interfaces in the planner, and which mechanisms can go](planner-interfaces.md) | Partly replaced by [wait-lists](wait-lists.md) |
@@ -42,6 +43,7 @@ so [the manual](../README.md#documentation) holds where they differ. [`bugs/`](b
 | [Moving fractions of an origin link between shards](link-shares.md) | In use |
 | [A fairer baseline than `peak`](baseline-policies.md) | In use |
 | [Window memory](window-memory.md) | In use |
+| [When copies open, and which yield](early-copies.md) | In use |
 | [Why five shards were worse than one](five-shards.md) | In use |
 
 ## Starts and seeks

@@ -44,6 +44,11 @@ bool HasRelaysForAdmission(const Region& region) {
   return region.up_relay_count >= std::clamp<ptrdiff_t>(region.existing_relay_count, 1, 2);
 }
 
+// The earlier requests have been restored from the log, and have not been tried since.
+bool FollowsRestoredRequests(const Shortage& shortage) {
+  return !shortage.resource && shortage.closure == ClosureReason::kQueue;
+}
+
 LedgerTime GetEndTime(const PlannedStream& stream) {
   return stream.reservation.clock_origin + stream.title->title->duration();
 }
@@ -92,7 +97,16 @@ void AdmissionQueue::CountReservation(const PlannedStream& stream, int sign) {
     });
   } else if (reservation.state == pb::STREAM_QUEUED && sign > 0) {
     deadlines_.emplace(reservation.queue_deadline, stream.id);
-    JoinQueue(stream, {QueueKind::kRegion, stream.region->index}, {});
+    if (const auto former = dequeued_keys_.find(stream.id); former != dequeued_keys_.end()) {
+      return JoinQueue(stream, former->second, {});
+    }
+    // The log does not have a request's queue, so after a takeover it starts in that of its region.
+    const QueueKey key{QueueKind::kRegion, stream.region->index};
+    JoinQueue(stream, key, {});
+    if (reservation.planned_at < ledger_.now()) {
+      LedgerTime& time = queues_[key].last_restored_arrival_time;
+      time = std::max(time, reservation.planned_at);
+    }
   } else if (reservation.state == pb::STREAM_QUEUED) {
     deadlines_.erase({reservation.queue_deadline, stream.id});
     LeaveQueue(stream);
@@ -120,6 +134,7 @@ AdmissionQueue::QueueKey AdmissionQueue::ChooseQueue(const PlannedStream& stream
   const Region& region = *stream.region;
   if (shortage.reason == RefusalReason::kUnmeasured) return {QueueKind::kProbe, region.index};
   if (shortage.awaits_window) return {QueueKind::kWindow, region.index, {}, stream.title_version()};
+  if (FollowsRestoredRequests(shortage)) return {QueueKind::kRegion, region.index};
   const std::optional<ResourceId> link = shortage.resource;
   if (link ? shortage.exceeds_empty_resource : HasRelaysForAdmission(region)) {
     return {QueueKind::kRecovery, region.index, {}, stream.title_version()};
@@ -193,13 +208,22 @@ PlacementFailure AdmissionQueue::FindWaitingShortage(const Region& region) {
       ledger_.now() - probe_queue.arrivals.begin()->first < kMaxBurstProbeTime) {
     return probe_queue.shortage;
   }
-  return region_queue.arrivals.empty() ? PlacementFailure() : region_queue.shortage;
+  if (region_queue.arrivals.empty()) return std::nullopt;
+  if (region_queue.shortage.resource || !HasRelaysForAdmission(region))
+    return region_queue.shortage;
+  // The requests that only follow restored ones hold back nobody. Otherwise steady plays would keep
+  // the queue from ever becoming empty.
+  if (region_queue.arrivals.begin()->first > region_queue.last_restored_arrival_time) {
+    return std::nullopt;
+  }
+  return Shortage{.closure = ClosureReason::kQueue};
 }
 
 Duration AdmissionQueue::ForecastWait(const PlannedStream& stream, const Shortage& shortage,
                                       Duration horizon) {
   const LedgerTime now = ledger_.now();
   if (shortage.awaits_window) return kWindowWait;
+  if (FollowsRestoredRequests(shortage)) return 0s;
   const Queue& queue = queues_[ChooseQueue(stream, shortage)];
   if (shortage.reason == RefusalReason::kUnmeasured) {
     const Rate rate = FindUnreservedRate(ledger_, *stream.region, *shortage.resource);
@@ -273,12 +297,18 @@ bool AdmissionQueue::ServeHead(QueueKey key, Queue& queue, std::vector<StreamCha
   const PlannedStream& stream = *entry.stream;
   const auto failure = placer_.PlanAdmission(stream);
   if (!failure) {
+    dequeued_keys_[stream.id] = key;
     changes.push_back({stream.id, pb::CAUSE_DEQUEUE, pb::CLOCK_STARTS_ON_CONNECT});
     return true;
   }
-  if (failure->reason == RefusalReason::kUnmeasured || key.kind == QueueKind::kWindow ||
-      ChooseQueue(stream, *failure) == key) {
-    if (failure->reason == RefusalReason::kUnmeasured) {
+  const bool is_unmeasured = failure->reason == RefusalReason::kUnmeasured;
+  // A request that awaits the probe of an origin must not hold back the other titles of its region.
+  const bool awaits_probe_here =
+      is_unmeasured && (key.kind != QueueKind::kRegion ||
+                        ChooseQueue(stream, {.resource = failure->resource}) == key);
+  if (awaits_probe_here || key.kind == QueueKind::kWindow || ChooseQueue(stream, *failure) == key) {
+    if (!queue.shortage.resource) queue.shortage.resource = failure->resource;
+    if (is_unmeasured) {
       ledger_.RaiseUnmeasuredDemand(*failure->resource,
                                     ledger_.scale().ConvertLoad(queue.mean_demand.count()));
     }
@@ -291,6 +321,8 @@ bool AdmissionQueue::ServeHead(QueueKey key, Queue& queue, std::vector<StreamCha
 }
 
 void AdmissionQueue::ServeRequests(std::vector<StreamChange>& changes) {
+  erase_if(dequeued_keys_,
+           [&](const auto& entry) { return !streams_.pending_changes().contains(entry.first); });
   if (queue_keys_.empty()) return;
   std::erase_if(queues_, [](const auto& entry) {
     return entry.first.title_version != 0 && entry.second.arrivals.empty();

@@ -63,6 +63,7 @@ class AdmissionQueue {
     Rate playing_rate;
     Shortage shortage;
     LedgerTime next_attempt_time{};
+    LedgerTime last_restored_arrival_time = LedgerTime::min();  // Of the requests from the log.
     // The exponentially decayed sum of the rates of streams that ended early.
     Rate departed_rate;
     LedgerTime last_departure_time{};
@@ -92,6 +93,8 @@ class AdmissionQueue {
   StreamPlacer& placer_;
   std::map<QueueKey, Queue> queues_;
   boost::unordered_flat_map<StreamId, QueueKey> queue_keys_;
+  // The queues to which admitted requests return if their pending changes are aborted.
+  boost::unordered_flat_map<StreamId, QueueKey> dequeued_keys_;
   std::set<TimedStream> deadlines_;
   // No set is empty. The requests of one set need the same capacity.
   std::map<ResourceId, std::map<RequestRates, std::set<TimedStream>>> waiters_by_link_;

@@ -115,8 +115,10 @@ std::optional<NodeIndex> FindAlternateOrigin(const PlannedStream& stream,
 }  // namespace
 
 struct Planner::Components {
-  Components(const AdmissionConfig& config, uint32_t shard, uint64_t seed)
-      : random(seed), ledger(config), cache_policy(ledger, streams, placer, random, shard) {}
+  Components(const AdmissionConfig& config, uint32_t shard, uint64_t seed, Rate origin_rate)
+      : random(seed),
+        ledger(config, origin_rate),
+        cache_policy(ledger, streams, placer, random, shard) {}
 
   Components& AdvanceTo(LedgerTime now) {
     ledger.AdvanceTo(now);
@@ -181,7 +183,7 @@ struct Planner::Components {
         (failure->reason != RefusalReason::kUnmeasured ||
          !AdmissionQueue::PermitsQueueing(max_wait)) &&
         RequestSpareOfOtherShards(stream, *failure)) {
-      return MakeRefusal({RefusalReason::kUnmeasured});
+      return MakeRefusal({RefusalReason::kUnmeasured, failure->resource});
     }
     const bool is_final =
         !failure || failure->reason != RefusalReason::kUnmeasured || queues_for_probe;
@@ -238,8 +240,8 @@ struct Planner::Components {
   PlanEncoder plan_encoder;
 };
 
-Planner::Planner(const AdmissionConfig& config, uint32_t shard, uint64_t seed)
-    : components_(std::make_unique<Components>(config, shard, seed)) {}
+Planner::Planner(const AdmissionConfig& config, uint32_t shard, uint64_t seed, Rate origin_rate)
+    : components_(std::make_unique<Components>(config, shard, seed, origin_rate)) {}
 Planner::Planner(Planner&&) noexcept = default;
 Planner::~Planner() = default;
 
@@ -560,6 +562,10 @@ void Planner::AbortChange(StreamId id, LedgerTime now) {
 
 void Planner::PrefetchStreams(std::span<const StreamId> ids) const {
   components_->streams.PrefetchStreams(ids);
+}
+
+Rate Planner::GetMaxLinkRate() const {
+  return Rate(components_->ledger.scale().ConvertToAmount(LoadScale::kMaxUnits));
 }
 
 bool Planner::IsRegionServed(std::string_view region) const {

@@ -29,7 +29,9 @@ struct OtherShardsState {
 // queries require a known stream.
 class Planner {
  public:
-  Planner(const AdmissionConfig& config, uint32_t shard, uint64_t seed);
+  // `origin_rate` is the sum of the origins' egress, which no shared link exceeds. It chooses the
+  // ledger's unit.
+  Planner(const AdmissionConfig& config, uint32_t shard, uint64_t seed, Rate origin_rate = {});
   Planner(Planner&&) noexcept;
   ~Planner();
 
@@ -131,6 +133,7 @@ class Planner {
   void AbortChange(StreamId id,
                    LedgerTime now);  // Restores the previous reservation; erases a new stream.
 
+  Rate GetMaxLinkRate() const;  // The most that the ledger can use of one link.
   // Whether a relay of the region is up.
   bool IsRegionServed(std::string_view region) const;
 

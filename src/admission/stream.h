@@ -150,6 +150,7 @@ struct PlannedStream {
   Reservation reservation;
   Keyframe first_keyframe;  // Of reservation.splices; StreamTable keeps it, for every reply.
   std::optional<FillProgress> fill_progress;
+  Duration fill_lag{};  // The result of ComputeLag; StreamTable keeps it.
   std::shared_ptr<const WindowSchedule> window_schedule;  // Of a window; StreamTable keeps it.
   UnmeasuredAborts unmeasured_aborts;
   bool is_displaced = false;  // A pinned title needs this cache fill's buffer.

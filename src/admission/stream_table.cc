@@ -204,9 +204,9 @@ void StreamTable::SetFillProgress(StreamId id, FillProgress progress) {
     return;
   }
   const bool is_first = !fill.fill_progress;
-  const Duration former_lag = ComputeLag(fill);
   fill.fill_progress = progress;
-  if (is_first || ComputeLag(fill) > former_lag) {
+  const Duration former_lag = std::exchange(fill.fill_lag, ComputeLag(fill));
+  if (is_first || fill.fill_lag > former_lag) {
     cache_.RecordFillChange(fill.reservation.path.relay);
   }
 }
@@ -278,6 +278,7 @@ Reservation StreamTable::ExchangeReservation(StreamTableEntry& entry, Reservatio
     stream.window_schedule = std::make_shared<WindowSchedule>(
         ComputeWindowSchedule(stream.ladder, next, ledger_.config().byte_scale));
   }
+  stream.fill_lag = next.is_cache_fill() && next.has_path() ? ComputeLag(stream) : 0us;
   cache_.CountReservation(stream, 1);
   listener_(stream, 1);
   entry.next_scene_upgrade_time = ChooseSceneUpgradeTime(stream, ledger_.now());

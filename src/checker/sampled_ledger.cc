@@ -259,7 +259,11 @@ void SampledLedger::CheckAdmission(const pb::StreamRecord& record, std::span<con
     const Resource& resource = *claim.resource;
     if (!resource.has_logged_capacity) continue;
     const bool fits_limit = resource.load.peak <= ComputeShare(resource, resource.limit);
-    if (may_use_spare && (claim.failed_node || fits_limit)) continue;
+    // A cached stream has no bytes of its own, so it takes none of a buffer's spare.
+    const int64_t buffer_size = claim.failed_node ? record.reservation().backup_buffer_bytes()
+                                                  : record.reservation().relay_buffer_bytes();
+    const bool is_empty = buffer_size == 0 && resource.name.ends_with("/buffer");
+    if ((may_use_spare || is_empty) && (claim.failed_node || fits_limit)) continue;
     const std::optional<std::string> excess = FindExcess(claim);
     if (!excess) continue;
     violations_.Add(ViolationKind::kOverbooking, batch_time_, "with stream {:016x}, {}",

@@ -29,13 +29,19 @@ Rate ComputeDecodeRate(const Rendition& rendition, Duration clock) {
   return ComputeSegmentRate({from.time, from.offset}, {to.time, to.offset});
 }
 
+Rate SumOriginRates(const ClusterConfig& cluster) {
+  Rate sum;
+  for (const OriginConfig& origin : cluster.origins) sum += origin.egress;
+  return sum;
+}
+
 class CapacityRun {
  public:
   CapacityRun(const Scenario& scenario, const ClusterConfig& cluster, const TitleRegistry& titles)
       : scenario_(scenario),
         cluster_(cluster),
         titles_(titles),
-        planner_(cluster.admission, 0, scenario.seed),
+        planner_(cluster.admission, 0, scenario.seed, SumOriginRates(cluster)),
         network_(cluster, planner_),
         random_(DeriveSeed(scenario.seed, 1)) {}
 

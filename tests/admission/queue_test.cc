@@ -151,5 +151,59 @@ TEST(OriginQueueTest, DoesNotDelayTitlesOfOtherOrigins) {
   EXPECT_EQ(network.planner.SummarizeStream(network.last_id).state, pb::STREAM_ADMITTED);
 }
 
+// Title 0 is on the first three origins, which are full, and title 3 on the others.
+class FullOriginTest : public testing::Test {
+ protected:
+  FullOriginTest() {
+    while (network.FindStreamsInState(pb::STREAM_QUEUED).empty()) {
+      network.PlayTitle(0, network.MakeRequest(GetTestTitles()[0]->duration() - 20s), 60s);
+    }
+    queued_id = network.last_id;
+    for (StreamId id = 1; id < queued_id; ++id) {
+      network.ConfirmOutcome(network.planner.EndStream(id, pb::CAUSE_STOP, network.now));
+    }
+  }
+
+  TestNetwork network{
+      {.admission = {.max_cache_fraction = 0}, .origin_count = 6, .origin_egress = 50_Mbps}};
+  StreamId queued_id = 0;
+};
+
+TEST_F(FullOriginTest, AnAbortedAdmissionReturnsToTheQueueOfItsOrigin) {
+  ASSERT_EQ(network.planner.RunMaintenance(network.now).size(), 1);
+  network.planner.AbortChange(queued_id, network.now);
+  EXPECT_FALSE(GetRefusalReason(network.PlayTitle(3, network.MakeRequest())));
+  network.RunBackgroundChanges();
+  EXPECT_EQ(network.planner.SummarizeStream(queued_id).state, pb::STREAM_ADMITTED);
+}
+
+TEST_F(FullOriginTest, APlayBehindRestoredRequestsIsQueuedAndHoldsBackNobody) {
+  TestNetwork restored(network.options);
+  restored.now += 1s;
+  restored.planner.RestoreStream(queued_id, restored.titles[0], network.log.at(queued_id),
+                                 restored.now);
+  const StreamId pending_id = queued_id + 1;
+  ASSERT_FALSE(GetRefusalReason(restored.planner.AdmitStream(
+      pending_id, restored.titles[3], restored.MakeRequest(), 30s, restored.now)));
+  EXPECT_EQ(restored.planner.SummarizeStream(pending_id).state, pb::STREAM_QUEUED);
+  restored.RunFor(100ms);
+  EXPECT_EQ(restored.planner.SummarizeStream(queued_id).state, pb::STREAM_ADMITTED);
+  EXPECT_FALSE(GetRefusalReason(restored.PlayTitle(3, restored.MakeRequest())));
+}
+
+TEST_F(FullOriginTest, ARestoredRequestThatAwaitsAProbeDoesNotHoldBackItsRegion) {
+  TestNetwork restored(network.options);
+  for (NodeIndex origin = 0; origin < 3; ++origin) {
+    restored.nodes[origin].egress.measured = 100_kbps;
+    restored.planner.SetNode(origin, restored.nodes[origin], restored.now);
+  }
+  restored.planner.RestoreStream(queued_id, restored.titles[0], network.log.at(queued_id),
+                                 restored.now);
+  restored.last_id = queued_id;
+  restored.RunFor(100ms);
+  EXPECT_EQ(restored.planner.SummarizeStream(queued_id).state, pb::STREAM_QUEUED);
+  EXPECT_FALSE(GetRefusalReason(restored.PlayTitle(3, restored.MakeRequest())));
+}
+
 }  // namespace
 }  // namespace wavelength

@@ -36,7 +36,8 @@ class TestNetwork {
  public:
   explicit TestNetwork(const TestNetworkOptions& network_options,
                        const TitleList& catalog = GetTestTitles())
-      : options(network_options), planner(options.admission, 0, 1) {
+      : options(network_options),
+        planner(options.admission, 0, 1, options.origin_egress * options.origin_count) {
     for (NodeIndex i = 0; i < options.origin_count; ++i) {
       nodes.push_back({.name = fmt::format("origin-{}", i),
                        .role = pb::ROLE_ORIGIN,

@@ -83,6 +83,21 @@ TEST_F(CapacityCheckerTest, CatchesAnOverbookedBuffer) {
   EXPECT_THAT(DescribeViolations(), ElementsAre(HasSubstr("relay-0/buffer")));
 }
 
+TEST_F(CapacityCheckerTest, BlamesOnlyAnAdmissionWithBytesForTheSpareOfABuffer) {
+  pb::Reservation& protected_stream =
+      *LogStream(5s, 2, 1_Mbps, kRelay1, kOrigin1).mutable_reservation();
+  protected_stream.mutable_path()->set_backup_relay(kRelay0);
+  protected_stream.set_backup_buffer_bytes((4_MiB).count());
+  pb::StreamRecord& seek = LogStream(6s, 3, 1_Mbps);
+  seek.set_cause(pb::CAUSE_SEEK);
+  seek.mutable_reservation()->set_relay_buffer_bytes((7_MiB).count());
+  pb::Reservation& admission = *LogStream(7s, 4, 1_Mbps).mutable_reservation();
+  admission.set_relay_buffer_bytes(0);
+  EXPECT_THAT(CountViolations(), IsEmpty());
+  admission.set_relay_buffer_bytes(1);
+  EXPECT_THAT(DescribeViolations(), ElementsAre(HasSubstr("relay-0/buffer needs")));
+}
+
 TEST_F(CapacityCheckerTest, CatchesAnAdmissionThatTakesBackupCapacity) {
   LogStream(5s, 2, 4_Mbps, kRelay1, kOrigin1)
       .mutable_reservation()

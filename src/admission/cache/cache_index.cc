@@ -12,6 +12,8 @@ namespace {
 // How far a relay's writes can be behind the reserved schedule.
 constexpr Duration kMaxSendLag = kStartTolerance + kAmpleBufferWriteInterval;
 
+uint32_t GetRendition(const PlannedStream* fill) { return fill->reservation.rendition(); }
+
 Bytes GetFillEndOffset(const PlannedStream& fill) {
   return ComputeEndOffset(fill.ladder, fill.reservation.splices.back());
 }
@@ -26,14 +28,23 @@ LedgerTime ComputePlannedTime(const PlannedStream& fill, Bytes offset) {
   return plan.clock_origin + FindLastTimeAtOffset(fill.window_schedule->head, offset - 1_B);
 }
 
+// Whether the head of `window` stays ahead of the send schedule once the window is steady.
+bool CoversSchedule(const PlannedStream& window, const Reservation& reservation) {
+  return reservation.send->stored->buffer_size() <= window.window_schedule->client_buffer_size &&
+         reservation.clock_origin + kCohortLead >=
+             window.reservation.cohort.start_time + kStartTolerance + window.fill_lag;
+}
+
+// A sufficient test for SuppliesSplice, which searches no schedule.
+bool IsSteadyFor(const PlannedStream& fill, const Reservation& reservation, LedgerTime now) {
+  return fill.window_schedule && reservation.send && CoversSchedule(fill, reservation) &&
+         now >= ComputeSteadyTime(fill);
+}
+
 // The time from which `fill` cannot be overtaken by a send schedule of `reservation`.
 LedgerTime ComputeSafeTime(const PlannedStream& fill, const Reservation& reservation) {
-  if (!fill.window_schedule) return ComputeArrivalTime(fill);
-  const bool is_covered =
-      reservation.send->stored->buffer_size() <= fill.window_schedule->client_buffer_size &&
-      reservation.clock_origin + kCohortLead >=
-          fill.reservation.cohort.start_time + kStartTolerance + ComputeLag(fill);
-  return is_covered ? ComputeSteadyTime(fill) : ComputeArrivalTime(fill);
+  return fill.window_schedule && CoversSchedule(fill, reservation) ? ComputeSteadyTime(fill)
+                                                                   : ComputeArrivalTime(fill);
 }
 
 // True if `fill` has the stream's bytes from `splice` up to `end_offset` when each is due.
@@ -109,12 +120,12 @@ LedgerTime ComputeArrivalTime(const PlannedStream& fill, Bytes offset) {
   const LedgerTime planned_time = ComputePlannedTime(fill, offset) + kStartTolerance;
   const std::optional<FillProgress>& progress = fill.fill_progress;
   if (progress && offset <= progress->offset) return std::min(planned_time, progress->time);
-  return planned_time + ComputeLag(fill);
+  return planned_time + fill.fill_lag;
 }
 
 LedgerTime ComputeSteadyTime(const PlannedStream& window) {
   return window.reservation.clock_origin + window.window_schedule->steady_point.time +
-         kStartTolerance + ComputeLag(window);
+         kStartTolerance + window.fill_lag;
 }
 
 bool IsInCohort(const PlannedStream& stream, const Reservation& reservation, Cohort cohort,
@@ -151,15 +162,11 @@ Reservation DraftFillAtRate(const PlannedStream& fill, Rate rate, LedgerTime now
 }
 
 const PlannedStream* CachedCopy::FindFill(uint32_t rendition) const {
-  const auto fill = std::ranges::find(fills, rendition, [](const PlannedStream* stream) {
-    return stream->reservation.rendition();
-  });
-  return fill == fills.end() ? nullptr : *fill;
+  return fills_by_rendition[rendition];
 }
 
 const PlannedStream* CachedCopy::FindBestFill() const {
-  const auto fill = std::ranges::min_element(
-      fills, {}, [](const PlannedStream* stream) { return stream->reservation.rendition(); });
+  const auto fill = std::ranges::min_element(fills, {}, GetRendition);
   return fill == fills.end() ? nullptr : *fill;
 }
 
@@ -191,6 +198,7 @@ void CacheIndex::UpdateCopy(const PlannedStream& stream, NodeIndex relay, auto u
   CopiesByCohort& cohorts = copies_by_title_[stream.title_version()];
   CopiesByRelay& copies = cohorts[stream.reservation.cohort];
   CachedCopy& copy = copies[relay];
+  copy.fills_by_rendition.resize(stream.ladder.size());
   copy.rendition_user_counts.resize(stream.ladder.size());
   copy.rendition_reader_counts.resize(stream.ladder.size());
   update(copy);
@@ -233,6 +241,8 @@ void CacheIndex::CountReservation(const PlannedStream& stream, int sign) {
     UpdateCopy(stream, path.relay, [&](CachedCopy& copy) {
       std::erase(copy.fills, &stream);
       if (sign > 0) copy.fills.push_back(&stream);
+      const auto fill = std::ranges::find(copy.fills, reservation.rendition(), GetRendition);
+      copy.fills_by_rendition[reservation.rendition()] = fill == copy.fills.end() ? nullptr : *fill;
     });
   }
 }
@@ -350,11 +360,15 @@ const PlannedStream* CacheIndex::FindUsableFill(const PlannedStream& stream,
   const CachedCopy* copy = FindCopy(stream.title_version(), relay, cohort);
   const PlannedStream* lowest_fill = copy ? copy->FindFill(stream.renditions.lowest) : nullptr;
   if (lowest_fill == nullptr || lowest_fill->is_displaced) return nullptr;
+  if (reservation.splices.size() == 1) {
+    const PlannedStream* fill = copy->FindFill(reservation.rendition());
+    if (fill == nullptr || IsSteadyFor(*fill, reservation, now)) return fill;
+  }
   const Bytes sent_offset = EstimatePosition(reservation, now - kMaxSendLag).offset;
   Bytes end_offset = ComputeEndOffset(stream.ladder, reservation.splices.back());
   for (const StreamSplice& splice : reservation.splices | std::views::reverse) {
     const PlannedStream* fill = copy->FindFill(splice.rendition);
-    if (fill == nullptr || !(IsFillComplete(*fill, now) ||
+    if (fill == nullptr || !(IsSteadyFor(*fill, reservation, now) || IsFillComplete(*fill, now) ||
                              SuppliesSplice(*fill, stream, reservation, splice, end_offset, now))) {
       return nullptr;
     }

@@ -39,6 +39,7 @@ struct CachedCopy {
   Bytes SumSizes() const;  // Of the fills' largest buffers.
 
   std::vector<const PlannedStream*> fills;
+  boost::container::small_vector<const PlannedStream*, 4> fills_by_rendition;  // Null for none.
   int64_t user_count = 0;    // Streams that read from it, or would after a failover.
   int64_t reader_count = 0;  // The former.
   int64_t playing_user_count = 0;
@@ -87,9 +88,9 @@ class CacheIndex {
   // The fills of `rendition` in the stream's region for every cohort that the stream is in.
   std::vector<const PlannedStream*> ListCohortFills(const PlannedStream& stream,
                                                     uint32_t rendition) const;
-  // The most that the relay's fills and `added_fills` will reserve of its buffer at any time.
-  Bytes ComputeCachedSize(NodeIndex relay, std::span<const Reservation> added_fills = {}) const {
-    return GetRelay(relay).occupancy.ComputePeakSize(ledger_.now(), added_fills);
+  // The most that the relay's fills and those of `added` will reserve of its buffer at any time.
+  Bytes ComputeCachedSize(NodeIndex relay, const CacheOccupancy& added = {}) const {
+    return GetRelay(relay).occupancy.ComputePeakSize(ledger_.now(), added);
   }
   int CountCopies(NodeIndex relay) const { return GetRelay(relay).copy_count; }
 

@@ -21,16 +21,20 @@ void CacheOccupancy::AddFill(const Reservation& fill, int sign, LedgerTime now) 
   }
 }
 
-Bytes CacheOccupancy::ComputePeakSize(LedgerTime now,
-                                      std::span<const Reservation> added_fills) const {
-  if (!added_fills.empty()) {
-    CacheOccupancy sum = *this;
-    for (const Reservation& fill : added_fills) sum.AddFill(fill, 1, now);
-    return sum.ComputePeakSize(now);
-  }
+std::span<const Bytes> CacheOccupancy::GetFutureExcesses(LedgerTime now) const {
   const int64_t past_count = now / kWindowSizeInterval - first_interval_;
-  if (past_count >= std::ssize(excesses_)) return final_size_;
-  return final_size_ + std::max(std::ranges::max(std::span(excesses_).subspan(past_count)), 0_B);
+  return std::span(excesses_).subspan(std::min(past_count, std::ssize(excesses_)));
+}
+
+Bytes CacheOccupancy::ComputePeakSize(LedgerTime now, const CacheOccupancy& added) const {
+  std::span<const Bytes> longer = GetFutureExcesses(now);
+  std::span<const Bytes> shorter = added.GetFutureExcesses(now);
+  if (longer.size() < shorter.size()) std::swap(longer, shorter);
+  Bytes excess;
+  for (size_t index = 0; index < longer.size(); ++index) {
+    excess = std::max(excess, longer[index] + (index < shorter.size() ? shorter[index] : 0_B));
+  }
+  return final_size_ + added.final_size_ + excess;
 }
 
 }  // namespace wavelength

@@ -38,6 +38,12 @@ bool IsLowestRendition(const PlannedStream* fill) {
   return fill->reservation.rendition() + 1 == fill->ladder.size();
 }
 
+CacheOccupancy SumOccupancy(std::span<const Reservation> fills, LedgerTime now) {
+  CacheOccupancy sum;
+  for (const Reservation& fill : fills) sum.AddFill(fill, 1, now);
+  return sum;
+}
+
 // The highest rate of the rest of the fill's schedule.
 Rate ComputeNeededRate(const PlannedStream& fill, LedgerTime now) {
   if (IsFillComplete(fill, now)) return {};
@@ -205,9 +211,8 @@ Rate CachePolicy::ComputeViewerLoad(ResourceId link) {
   return load;
 }
 
-std::vector<Reservation> CachePolicy::DraftMissingFills(const CopyTarget& target, NodeIndex relay) {
-  const CachedCopy* copy =
-      streams_.cache().FindCopy(target.title->title->version(), relay, target.cohort);
+std::vector<Reservation> CachePolicy::DraftMissingFills(const CopyTarget& target,
+                                                        const CachedCopy* copy) {
   std::vector<Reservation> drafts;
   for (const uint32_t rendition : target.ListRenditions()) {
     if (copy != nullptr && copy->FindFill(rendition) != nullptr) continue;
@@ -216,15 +221,17 @@ std::vector<Reservation> CachePolicy::DraftMissingFills(const CopyTarget& target
   return drafts;
 }
 
-Bytes CachePolicy::ComputeFreeSize(const CopyTarget& target, NodeIndex relay) {
-  return GetCacheSize(ledger_, relay) -
-         streams_.cache().ComputeCachedSize(relay, DraftMissingFills(target, relay));
+CacheOccupancy CachePolicy::ComputeMissingOccupancy(const CopyTarget& target,
+                                                    const CachedCopy* copy) {
+  return SumOccupancy(DraftMissingFills(target, copy), ledger_.now());
 }
 
 PlacementFailure CachePolicy::CompleteCopy(const CopyTarget& target, NodeIndex relay) {
   const Title& title = *target.title->title;
-  const std::vector<Reservation> drafts = DraftMissingFills(target, relay);
-  Bytes cached_size = streams_.cache().ComputeCachedSize(relay, drafts);
+  const std::vector<Reservation> drafts =
+      DraftMissingFills(target, streams_.cache().FindCopy(title.version(), relay, target.cohort));
+  Bytes cached_size =
+      streams_.cache().ComputeCachedSize(relay, SumOccupancy(drafts, ledger_.now()));
   const bool is_pinned = IsPinned(title.version());
   if (!is_pinned && !drafts.empty()) {
     cached_size += ComputeMissingPinnedSize(ledger_, streams_.cache(), pinned_titles_, relay);

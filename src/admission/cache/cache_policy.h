@@ -56,9 +56,8 @@ class CachePolicy {
   PlacementFailure CompleteCopy(const CopyTarget& target, NodeIndex relay);
   // The buffer that the fills of one copy reserve together, on average over their lives.
   Bytes GetCopySize(const CopyTarget& target);
-  // The least that would ever be free of the relay's cache with that copy; negative if it does not
-  // fit.
-  Bytes ComputeFreeSize(const CopyTarget& target, NodeIndex relay);
+  // The buffer of the fills that `copy` lacks, or of all fills if it is null.
+  CacheOccupancy ComputeMissingOccupancy(const CopyTarget& target, const CachedCopy* copy);
   // The longest span of a cohort whose copy fits a slot of the region's caches: 0 if the whole
   // title does, and empty if no copy fits a cache.
   std::optional<Duration> ChooseSpan(const PlacedTitle& title, const Region& region);
@@ -101,8 +100,8 @@ class CachePolicy {
   Rate ChooseFillRate(const CopyTarget& target, NodeIndex relay, uint32_t rendition);
   // Without a path or a rate.
   Reservation DraftFill(const CopyTarget& target, uint32_t rendition);
-  // The same for each fill that the relay's copy lacks.
-  std::vector<Reservation> DraftMissingFills(const CopyTarget& target, NodeIndex relay);
+  // The same for each fill that `copy` lacks. It may be null.
+  std::vector<Reservation> DraftMissingFills(const CopyTarget& target, const CachedCopy* copy);
   WindowSizes GetFillSizes(const PlacedTitle& title, uint32_t rendition, Duration span);
   PlacementFailure StartFill(const CopyTarget& target, NodeIndex relay, Reservation draft,
                              Rate rate);

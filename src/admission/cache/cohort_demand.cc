@@ -18,6 +18,12 @@ constexpr Duration kRefusalTimeConstant = 5min;
 constexpr Duration kRefusalTimeout = 10s;
 // A title is cached once its audience would take this fraction of its origins' free rate.
 constexpr double kPopularRateFraction = 0.25;
+// A new copy takes more rate than it saves until it has caught up. So this fraction of the origins
+// does not count as free, and copies open while they displace no play.
+constexpr double kFillRateFraction = 0.4;
+// Smaller audiences repay their fills only after minutes, so they are cached only once less than
+// this fraction of the origins is free.
+constexpr double kLastRateFraction = 0.08;
 // With fewer viewers in each cohort, two windows of the lowest rendition take more of the origins
 // than the viewers would.
 constexpr double kMinSeekViewerCount = 2 * kSteadyWindowSpeed;
@@ -25,6 +31,14 @@ constexpr double kMinSeekViewerCount = 2 * kSteadyWindowSpeed;
 constexpr double kMaxSeekRateFraction = 0.25;
 // Seeks are expected to spread this fraction of an audience evenly over its title.
 constexpr double kScatteredFraction = 0.5;
+
+// The least rate of an audience that is cached, on origins with `limit` of which `free_rate` is
+// free.
+Rate ComputePopularRate(Rate free_rate, Rate limit) {
+  const Rate early_rate =
+      std::max(free_rate - limit.ScaleBy(kFillRateFraction), limit.ScaleBy(kLastRateFraction));
+  return std::min(free_rate, early_rate).ScaleBy(kPopularRateFraction);
+}
 
 double ComputeDecay(Duration elapsed, Duration time_constant) {
   return std::exp(-ToSeconds(elapsed) / ToSeconds(time_constant));
@@ -130,7 +144,9 @@ double DemandEstimator::EstimateExpectedCount(Key key) {
 Rate DemandEstimator::SumFreeOriginRate(const PlacedTitle& title) {
   int64_t sum = 0;
   for (const NodeIndex origin : ledger_.topology().FindOrigins(title)) {
-    sum += std::max(ledger_.GetResource({origin}).FindHeadroom(), 0);
+    LedgerResource& egress = ledger_.GetResource({origin});
+    // Otherwise the windows of one title would make the other titles of its origins popular.
+    sum += std::max(egress.FindHeadroom(), 0) + egress.budget.catch_up_load;
   }
   return Rate(ledger_.scale().ConvertToAmount(sum));
 }
@@ -160,7 +176,7 @@ void DemandEstimator::AppendDemands(Key key, std::vector<CohortDemand>& demands)
   const double audience_count = std::accumulate(counts.begin(), counts.end(), 0.0);
   const Rate origin_limit = fills_.SumOriginLimits(target);
   if (target.region->up_relay_count == 0 || fills_.IsPinned(key.first) ||
-      rate < std::min(SumFreeOriginRate(title), origin_limit).ScaleBy(kPopularRateFraction)) {
+      rate < ComputePopularRate(std::min(SumFreeOriginRate(title), origin_limit), origin_limit)) {
     return;
   }
   const std::optional<Duration> chosen_span = fills_.ChooseSpan(title, *target.region);

@@ -81,7 +81,7 @@ class DemandEstimator {
   // Divides `count` among the renditions as the recent plays are.
   RenditionCounts DividePlayCount(Key key, double count, size_t rendition_count) const;
   double EstimateExpectedCount(Key key);
-  // The rate of the title's origins that no stream has reserved.
+  // The rate of the title's origins that no stream has reserved, or only a window that catches up.
   Rate SumFreeOriginRate(const PlacedTitle& title);
 
   Ledger& ledger_;

@@ -25,14 +25,16 @@ int CountEarlierWindows(const CacheIndex& cache, const PlannedStream& window) {
   return count;
 }
 
-Rate ChooseCatchUpRate(Ledger& ledger, const Reservation& window) {
+// Unless `precedes_plays`, the windows that catch up leave as much of each link free as they take.
+Rate ChooseCatchUpRate(Ledger& ledger, const Reservation& window, bool precedes_plays) {
   const StreamPath& path = window.path;
   Rate rate = std::min(
       window.GetBufferSize(ledger.now()) / kWindowCatchUpTime,
       Rate(ledger.GetLimit({path.relay, ResourceKind::kIngress})).ScaleBy(kMaxIngressFraction));
   for (LedgerResource* link : ledger.ListFetchLinks(path.origin, path.relay)) {
     // The rest is for the spare that the fill adds, for new windows and for seeks.
-    const int64_t free_load = int64_t{link->FindHeadroom()} * 3 / 4;
+    const LoadUnits kept_free = precedes_plays ? 0 : link->budget.catch_up_load;
+    const int64_t free_load = int64_t{link->FindHeadroom() - kept_free} * 3 / 4;
     rate = std::min(rate, window.fetch_floor + Rate(ledger.scale().ConvertToAmount(free_load)));
   }
   return rate;
@@ -42,6 +44,7 @@ Rate ChooseCatchUpRate(Ledger& ledger, const Reservation& window) {
 
 std::vector<const PlannedStream*> AccelerateWindows(Ledger& ledger, StreamTable& streams,
                                                     StreamPlacer& placer,
+                                                    const WindowPredicate& exceeds_origins,
                                                     std::vector<StreamChange>& changes) {
   const LedgerTime now = ledger.now();
   std::vector<std::tuple<int, bool, LedgerTime, StreamId>> windows;
@@ -65,7 +68,7 @@ std::vector<const PlannedStream*> AccelerateWindows(Ledger& ledger, StreamTable&
       continue;
     }
     const PlannedStream& window = *entry.stream;
-    const Rate rate = ChooseCatchUpRate(ledger, window.reservation);
+    const Rate rate = ChooseCatchUpRate(ledger, window.reservation, exceeds_origins(window));
     if (rate > window.reservation.fill_rate * 2 &&
         !placer.ChangeFillRate(window, rate, Priority::kUpgrade)) {
       changes.push_back(window.MakePathChange(pb::CAUSE_CACHE_FILL));

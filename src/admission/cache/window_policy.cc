@@ -47,6 +47,11 @@ Rate ComputeEgressRate(const CohortDemand& demand) {
          (demand.is_burst ? GetPeakRate(demand.target) : rate).ScaleBy(demand.expected_count);
 }
 
+// A further copy must be able to carry as many viewers as each of the first two.
+Rate ComputeMinCopyRate(const CopyTarget& target) {
+  return target.GetViewerRate() * AudienceIndex::kMinViewerCount / kMinCopyCount;
+}
+
 // The copies that have all fills of `target`.
 int64_t CountCopies(const CacheIndex& cache, const CopyTarget& target) {
   const uint64_t version = target.title->title->version();
@@ -140,38 +145,48 @@ WindowPolicy::Deficit WindowPolicy::KeepCopies(const CohortDemand& demand) {
   return deficit;
 }
 
-std::vector<WindowPolicy::Candidate> WindowPolicy::ListCandidates(const CohortDemand& demand,
-                                                                  const Deficit& deficit) {
+std::vector<WindowPolicy::Candidate> WindowPolicy::RankRelays(const CohortDemand& demand,
+                                                              const Deficit& deficit) {
   const CopyTarget& target = demand.target;
   const CacheIndex& cache = streams_.cache();
   const Rate eventual_rate = target.GetViewerRate().ScaleBy(demand.eventual_count);
   const Rate later_rate = eventual_rate - target.GetViewerRate() * demand.viewer_count;
+  const CacheOccupancy new_copy = fills_.ComputeMissingOccupancy(target, /*copy=*/nullptr);
   std::vector<Candidate> candidates;
   for (const NodeIndex relay : target.region->relays) {
     const CachedCopy* copy = cache.FindCopy(target.title->title->version(), relay, target.cohort);
     if (!ledger_.topology().IsUp(relay) ||
-        (copy != nullptr && copy->FindFill(target.ListRenditions().back()) != nullptr)) {
+        (copy != nullptr && copy->FindFill(target.ListRenditions().back()) != nullptr) ||
+        (target.is_lowest_only && ledger_.now() < next_seek_copy_times_[relay])) {
       continue;
     }
     const Bytes cache_size = GetCacheSize(ledger_, relay);
-    const Bytes free_size = fills_.ComputeFreeSize(target, relay);
-    if (free_size < 0_B) continue;
+    const Bytes cached_size =
+        copy == nullptr
+            ? cache.ComputeCachedSize(relay, new_copy)
+            : cache.ComputeCachedSize(relay, fills_.ComputeMissingOccupancy(target, copy));
     const Rate usable_rate = FindUsableEgress(relay);
     const Rate carried_rate =
         deficit.copy_count > 0
             ? std::max(ComputeEgressRate(demand), eventual_rate) / demand.min_copy_count
             : std::min(std::max(deficit.egress_rate, later_rate), usable_rate * 2);
-    if (free_size < cache_size / kCacheSlotCount &&
-        carried_rate < Rate(ledger_.GetLimit({relay})).ScaleBy(kMinLastSlotEgressFraction)) {
-      continue;
-    }
+    const bool may_take_last_slot =
+        carried_rate >= Rate(ledger_.GetLimit({relay})).ScaleBy(kMinLastSlotEgressFraction);
+    const Bytes max_size = cache_size - (may_take_last_slot ? 0_B : cache_size / kCacheSlotCount);
     // The top rendition can join a seek copy later only if its relay has a slot for it.
     const int free_slot_count =
         target.is_lowest_only ? kCacheSlotCount - cache.CountCopies(relay) : 0;
-    candidates.push_back(
-        {copy != nullptr && !copy->fills.empty(), free_slot_count, usable_rate, relay});
+    candidates.push_back({copy != nullptr && !copy->fills.empty(), free_slot_count, usable_rate,
+                          relay, std::max(cached_size - max_size, 0_B)});
   }
   std::ranges::sort(candidates, std::greater());
+  return candidates;
+}
+
+std::vector<WindowPolicy::Candidate> WindowPolicy::SelectCandidates(
+    const CohortDemand& demand, const Deficit& deficit, std::vector<Candidate> candidates) const {
+  std::erase_if(candidates,
+                [](const Candidate& candidate) { return candidate.missing_size > 0_B; });
   // The second copy is the first one's backup, so it belongs in another failure domain.
   if (deficit.copy_count > 0 && demand.min_copy_count > 1 && !candidates.empty()) {
     const auto second = candidates.begin() + (deficit.relay ? 0 : 1);
@@ -184,16 +199,52 @@ std::vector<WindowPolicy::Candidate> WindowPolicy::ListCandidates(const CohortDe
   return candidates;
 }
 
+void WindowPolicy::DisplaceSeekCopies(const CohortDemand& demand,
+                                      std::span<const Candidate> relays) {
+  if (demand.expected_count < AudienceIndex::kMinViewerCount) return;
+  const CopyTarget& target = demand.target;
+  const CacheIndex& cache = streams_.cache();
+  std::multimap<NodeIndex, const PlannedStream*> unused_fills;
+  for (const PlannedStream* fill : cache.ListFills()) {
+    if (fill->region != target.region || !fill->window_schedule ||
+        fill->reservation.rendition() + 1 < fill->ladder.size() ||
+        ledger_.now() < fill->reservation.cohort.end_time()) {
+      continue;
+    }
+    const CachedCopy& copy = cache.GetCopy(*fill);
+    if (copy.fills.size() == 1 && copy.user_count == 0) {
+      unused_fills.emplace(fill->reservation.path.relay, fill);
+    }
+  }
+  for (const Candidate& candidate : relays) {
+    if (candidate.missing_size == 0_B || candidate.usable_rate < ComputeMinCopyRate(target))
+      continue;
+    Bytes missing_size = candidate.missing_size;
+    const auto [first, last] = unused_fills.equal_range(candidate.relay);
+    auto end = first;
+    for (; end != last && missing_size > 0_B; ++end) {
+      missing_size -= end->second->reservation.GetBufferSize(ledger_.now());
+    }
+    if (missing_size > 0_B) continue;
+    for (auto entry = first; entry != end; ++entry)
+      fills_.DisplaceCopy(cache.GetCopy(*entry->second));
+    next_seek_copy_times_[candidate.relay] = ledger_.now() + 2 * kRankingInterval;
+    return;
+  }
+}
+
 bool WindowPolicy::SupplyCohort(const CohortDemand& demand) {
   const CopyTarget& target = demand.target;
-  // A further copy must be able to carry as many viewers as each of the first two.
-  const Rate min_rate = target.GetViewerRate() * AudienceIndex::kMinViewerCount / kMinCopyCount;
+  const Rate min_rate = ComputeMinCopyRate(target);
   Deficit deficit = KeepCopies(demand);
   if (deficit.copy_count <= 0 && deficit.egress_rate < min_rate) return true;
-  const std::vector<Candidate> candidates = ListCandidates(demand, deficit);
+  const std::vector<Candidate> relays = RankRelays(demand, deficit);
+  const std::vector<Candidate> candidates = SelectCandidates(demand, deficit, relays);
   // A cached stream needs a backup relay with the same copy.
-  if (std::ssize(candidates) < deficit.copy_count && target.region->up_relay_count > 1)
+  if (std::ssize(candidates) < deficit.copy_count && target.region->up_relay_count > 1) {
+    DisplaceSeekCopies(demand, relays);
     return false;
+  }
   std::set<ResourceId> full_links;
   int waiting_count = 0;
   for (const Candidate& candidate : candidates) {
@@ -213,6 +264,7 @@ bool WindowPolicy::SupplyCohort(const CohortDemand& demand) {
     --deficit.copy_count;
     deficit.egress_rate -= candidate.usable_rate;
   }
+  if (deficit.egress_rate >= min_rate) DisplaceSeekCopies(demand, relays);
   const Rate waiting_rate = target.SumMeanRates().ScaleBy(kMinFillSpeed) * waiting_count;
   if (fills_.AwaitViewerLinks(target, std::move(full_links), waiting_rate)) {
     const NodeList origins = ledger_.topology().FindOrigins(*target.title);
@@ -407,13 +459,17 @@ void WindowPolicy::ReserveCaches(const Region& region, bool has_demand) {
   }
 }
 
+bool WindowPolicy::ExceedsOrigins(const PlannedStream& window) {
+  return GetTopRate(*window.title) * streams_.cache().CountReaders(window.title_version()) >=
+         fills_.SumOriginLimits({window.title, window.region});
+}
+
 void WindowPolicy::ClaimCatchUpRates(std::span<const PlannedStream* const> slow_windows) {
   std::set<AudienceIndex::Key> keys;
   for (const PlannedStream* window : slow_windows) {
     if (!keys.emplace(window->title_version(), window->region->index).second) continue;
+    if (!ExceedsOrigins(*window)) continue;
     const CopyTarget target{window->title, window->region};
-    const int64_t viewer_count = streams_.cache().CountReaders(window->title_version());
-    if (GetTopRate(*target.title) * viewer_count < fills_.SumOriginLimits(target)) continue;
     const Rate rate = window->reservation.GetBufferSize(ledger_.now()) / kWindowCatchUpTime;
     if (fills_.AwaitViewerLinks(target, {{window->reservation.path.origin}}, rate)) {
       full_origins_.insert(window->reservation.path.origin);
@@ -467,7 +523,8 @@ void WindowPolicy::MaintainWindows(std::vector<StreamChange>& changes) {
       SupplyRegion(demands);
       ReserveSeekRate(demands);
     }
-    ClaimCatchUpRates(AccelerateWindows(ledger_, streams_, placer_, changes));
+    ClaimCatchUpRates(AccelerateWindows(
+        ledger_, streams_, placer_, std::bind_front(&WindowPolicy::ExceedsOrigins, this), changes));
   }
   for (const NodeIndex origin : full_origins_) ClearOrigin(origin, changes);
   fills_.ReportStartedFills(changes);

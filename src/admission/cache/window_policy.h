@@ -38,6 +38,7 @@ class WindowPolicy {
     int free_slot_count = 0;  // Only for a copy of the lowest rendition.
     Rate usable_rate;
     NodeIndex relay = 0;
+    Bytes missing_size;  // What its cache lacks for the copy.
   };
 
   void SupplyBurst(AudienceIndex::Key key);
@@ -50,8 +51,14 @@ class WindowPolicy {
   Bytes SupplySeekCopies(std::span<const CohortDemand> demands, Bytes max_size);
   // Keeps the copies that the demand needs from eviction, and returns what they lack.
   Deficit KeepCopies(const CohortDemand& demand);
-  // The relays with space for a further copy, best first.
-  std::vector<Candidate> ListCandidates(const CohortDemand& demand, const Deficit& deficit);
+  // The relays that lack the copy, best first.
+  std::vector<Candidate> RankRelays(const CohortDemand& demand, const Deficit& deficit);
+  // Those of `candidates` that have space for it, in the order in which they get it.
+  std::vector<Candidate> SelectCandidates(const CohortDemand& demand, const Deficit& deficit,
+                                          std::vector<Candidate> candidates) const;
+  // If plays are joining the cohort, evicts unused seek copies from the first of `relays` where
+  // that makes space for it.
+  void DisplaceSeekCopies(const CohortDemand& demand, std::span<const Candidate> relays);
   // Returns false if the cohort lacks a primary or a backup copy because the caches are full.
   bool SupplyCohort(const CohortDemand& demand);
   // Evicts a copy for `demand` that is worth less than half as much, once its viewers have an
@@ -68,6 +75,8 @@ class WindowPolicy {
   bool AreOriginsAwaited(const PlacedTitle& title) const;
   // The part of the relay's free egress on which one cohort can count.
   Rate FindUsableEgress(NodeIndex relay);
+  // Whether the origins of the window's title could not carry the readers of its copies.
+  bool ExceedsOrigins(const PlannedStream& window);
   // For each title that exceeds its origins, lets one window in each region wait for its rate.
   void ClaimCatchUpRates(std::span<const PlannedStream* const> slow_windows);
   // Moves other streams to their other replicas until the waiting fills fit `origin`.
@@ -79,6 +88,8 @@ class WindowPolicy {
   CachePolicy& fills_;
   DemandEstimator estimator_{ledger_, fills_};
   std::set<NodeIndex> full_origins_;  // Since the last MaintainWindows.
+  // By relay. Until then, the space of its displaced seek copies is for another cohort.
+  boost::unordered_flat_map<NodeIndex, LedgerTime> next_seek_copy_times_;
   LedgerTime next_burst_time_{};
   LedgerTime next_ranking_time_{};
 };

@@ -38,8 +38,8 @@ void ShortenBacklog(ResourceBudget& budget, LoadUnits former_limit, LedgerTime n
 
 }  // namespace
 
-Ledger::Ledger(const AdmissionConfig& config)
-    : config_(config), scale_(config.byte_scale), updater_(scale_) {}
+Ledger::Ledger(const AdmissionConfig& config, Rate max_link_rate)
+    : config_(config), scale_(config.byte_scale, max_link_rate), updater_(scale_) {}
 
 void Ledger::AddNodes(size_t node_count) {
   while (nodes_.size() < node_count) {

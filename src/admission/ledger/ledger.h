@@ -14,7 +14,7 @@ using LinkList = boost::container::small_vector<LedgerResource*, 6>;
 // load and enforces no limit. Its resources are valid for its lifetime.
 class Ledger {
  public:
-  explicit Ledger(const AdmissionConfig& config);
+  explicit Ledger(const AdmissionConfig& config, Rate max_link_rate = {});
 
   // See LedgerUpdater.
   void StartWorker() { updater_.StartWorker(); }

@@ -22,8 +22,11 @@ inline constexpr Duration kBlockDuration = kSlotsPerBlock * kSlotDuration;
 // Converts amounts to LoadUnits, so that a load rounds up and a capacity down.
 class LoadScale {
  public:
-  explicit LoadScale(double byte_scale)
-      : unit_(std::max<int64_t>(1, std::llround(1024 * byte_scale))) {}
+  // The unit is the least with which a link of `max_link_rate` fits kMaxUnits, within the bounds.
+  explicit LoadScale(double byte_scale, Rate max_link_rate = {}) {
+    const int64_t min_unit = std::max<int64_t>(1, std::llround(kMinUnit * byte_scale));
+    unit_ = std::clamp(max_link_rate.count() / kMaxUnits + 1, min_unit, min_unit * kMaxUnitFactor);
+  }
 
   // An exact multiple of the unit also rounds up, as the floating-point rates of segments do.
   LoadUnits ConvertLoad(int64_t amount) const {
@@ -34,10 +37,15 @@ class LoadScale {
   }
   int64_t ConvertToAmount(int64_t units) const { return units * unit_; }
 
-  // A sum of four such values does not overflow. It is 549 Gb/s or 512 GiB at byte_scale 1.
+  // A sum of four such values does not overflow.
   static constexpr int64_t kMaxUnits = (1 << 29) - 1;
 
  private:
+  // At byte_scale 1. A link then has up to 549 Gb/s, and a buffer 512 GiB.
+  static constexpr int64_t kMinUnit = 1024;
+  // A link then has up to 8.8 Tb/s. Each load rounds up, on average by 0.8% of 1 Mb/s.
+  static constexpr int64_t kMaxUnitFactor = 16;
+
   int64_t unit_;
 };
 

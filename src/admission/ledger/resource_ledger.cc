@@ -29,6 +29,8 @@ void ResourceLedger::AdvanceSlot(LedgerTime now) {
     DropFront(varying_floors_.peaks.excess, block_count);
     DropFront(varying_floors_.excess, block_count * kSlotsPerBlock);
     backups_.AdvanceTo(first_block_);
+    // A bound that backups have left behind would keep new streams off an idle resource.
+    backups_.ComputeSpare(1);
   }
   present_slot_ = now % kBlockDuration / kSlotDuration;
   slot_end_ = now - now % kSlotDuration + kSlotDuration;

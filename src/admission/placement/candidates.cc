@@ -401,8 +401,7 @@ NodeList NodeRanker::RankBackupRelays(const Reservation& draft, bool lists_all) 
   return ranked;
 }
 
-bool NodeRanker::PrefersUncachedBackup(const Reservation& draft) {
-  const NodeList relays = RankBackupRelays(draft);
+bool NodeRanker::PrefersUncachedBackup(const Reservation& draft, const NodeList& relays) {
   if (relays.empty()) return true;
   LedgerResource& egress = ledger_.GetResource({relays.front(), ResourceKind::kEgress});
   const double even_share = 1.0 / static_cast<double>(region_.relays.size());

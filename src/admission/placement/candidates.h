@@ -38,7 +38,8 @@ class NodeRanker {
   NodeList RankBackupRelays(const Reservation& draft, bool lists_all = false);
   // Whether a backup that fetches from an origin is better for `draft`, which reads a window: no
   // other relay has that window, or the backups on those that do already raise a full link's spare.
-  bool PrefersUncachedBackup(const Reservation& draft);
+  // `relays` is the result of RankBackupRelays for it, with a cached backup.
+  bool PrefersUncachedBackup(const Reservation& draft, const NodeList& relays);
   // `origins` without `primary`, by how little of its load they back up already. If one is in
   // another site or failure domain than `primary`, those that share more with it come last, and
   // only if the alternative is no backup.

@@ -146,19 +146,19 @@ class PathSearch {
 
   // The backup relay of a window's reader has the same window, or would fetch from an origin.
   bool TryBackupSources(const FitResult& fit) {
+    PlanBackupSource(draft_, /*is_uncached=*/false);
+    const NodeList caching_relays = ranker_.RankBackupRelays(draft_);
     const auto try_source = [&](bool is_uncached, bool is_required) {
       PlanBackupSource(draft_, is_uncached);
       draft_.path = {.relay = draft_.path.relay, .origin = origins_.front()};
       requires_backup_relay_ = is_required;
-      const bool is_placed = TryFetchPlan(fit);
+      const bool is_placed = TryFetchPlan(fit, is_uncached ? nullptr : &caching_relays);
       requires_backup_relay_ = rules_.requires_backup_relay;
       return is_placed;
     };
     if (lacks_origin_) return try_source(/*is_uncached=*/false, rules_.requires_backup_relay);
-    PlanBackupSource(draft_, /*is_uncached=*/false);
-    const bool prefers_origin = ranker_.PrefersUncachedBackup(draft_);
     // Without an origin, the stream may go on with no backup, as far as the rules permit.
-    if (prefers_origin) {
+    if (ranker_.PrefersUncachedBackup(draft_, caching_relays)) {
       return try_source(/*is_uncached=*/true, /*is_required=*/true) ||
              try_source(/*is_uncached=*/false, rules_.requires_backup_relay);
     }
@@ -166,10 +166,11 @@ class PathSearch {
            try_source(/*is_uncached=*/true, /*is_required=*/true);
   }
 
-  bool TryFetchPlan(FitResult fit) {
+  // `backup_relays` is the result of RankBackupRelays for draft_, if the caller has it.
+  bool TryFetchPlan(FitResult fit, const NodeList* backup_relays = nullptr) {
     check_.UpdateFetch();
     if (fit.MergeFailure(check_.CheckPart(PathPart::kRelay)) &&
-        fit.MergeFailure(ChooseBackupRelay())) {
+        fit.MergeFailure(ChooseBackupRelay(backup_relays))) {
       are_origins_full_ |= !fit.MergeFailure(ChooseOrigin()) && !DependsOnRelay(*fit.failure) &&
                            !draft_.has_uncached_backup;
       // A relay has capacity, so the request must not wait in the queue of the whole region.
@@ -210,9 +211,9 @@ class PathSearch {
     return result.value_or(fallback);
   }
 
-  PlacementFailure ChooseBackupRelay() {
+  PlacementFailure ChooseBackupRelay(const NodeList* ranked_relays) {
     if (draft_.is_cache_fill()) return std::nullopt;
-    const NodeList relays = ranker_.RankBackupRelays(draft_);
+    const NodeList relays = ranked_relays ? *ranked_relays : ranker_.RankBackupRelays(draft_);
     const auto check_relay = [&](NodeIndex relay) {
       draft_.path.backup_relay = relay;
       return check_.CheckPart(PathPart::kBackupRelay);

@@ -231,7 +231,8 @@ PathRepair::Repair PathRepair::RepairPath(StreamTableEntry& entry) {
     const PlacementRules rules{kChange, FetchChoice::kUnchanged, relay};
     Reservation draft = stream.reservation;
     PlanBackupSource(draft, /*is_uncached=*/false);
-    if (!NodeRanker(ledger_, cache, random_, stream, rules).PrefersUncachedBackup(draft) &&
+    NodeRanker ranker(ledger_, cache, random_, stream, rules);
+    if (!ranker.PrefersUncachedBackup(draft, ranker.RankBackupRelays(draft)) &&
         place(rules, pb::CAUSE_CACHE_FILL)) {
       return pb::CAUSE_CACHE_FILL;
     }

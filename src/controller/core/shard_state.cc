@@ -33,6 +33,12 @@ std::vector<StreamId> ListStreamsWithKey(const std::set<std::pair<uint64_t, Stre
   return ids;
 }
 
+Rate SumEgress(std::span<const NetworkLayout::Origin> origins) {
+  Rate sum;
+  for (const NetworkLayout::Origin& origin : origins) sum += origin.egress;
+  return sum;
+}
+
 }  // namespace
 
 bool StreamEntry::RecordReportSequence(uint32_t sequence) {
@@ -46,7 +52,7 @@ bool StreamEntry::RecordReportSequence(uint32_t sequence) {
 
 ShardState::ShardState(const ControllerOptions& options, const TitleRegistry& titles)
     : titles_(titles),
-      planner_(options.admission, options.shard, options.seed),
+      planner_(options.admission, options.shard, options.seed, SumEgress(options.layout.origins)),
       layout_(options.layout) {
   planner_.SetTitleRegistry(titles);
   if (options.has_ledger_worker) planner_.StartLedgerWorker();

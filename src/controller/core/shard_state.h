@@ -152,7 +152,7 @@ class ShardState {
   Planner planner_;
   const NetworkLayout layout_;
   NodeTable nodes_{planner_, layout_};
-  SharedLinkTable shared_links_{planner_, nodes_, layout_.byte_scale};
+  SharedLinkTable shared_links_{planner_, nodes_};
   boost::unordered_flat_map<StreamId, std::unique_ptr<StreamEntry>> streams_;
   boost::unordered_flat_map<uint64_t, int> quota_counts_;
   std::set<std::pair<uint64_t, StreamId>> disposable_streams_;  // With their quota keys.

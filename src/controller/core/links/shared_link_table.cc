@@ -3,9 +3,6 @@
 namespace wavelength {
 namespace {
 
-// The ledger cannot hold much more. A shard leaves a larger share of a link unconstrained.
-constexpr Rate kMaxBudget = 530_Gbps;
-
 // Leads get this fraction of a link's unreserved rate, and at least the second fraction of all.
 constexpr double kIdleLeadFraction = 0.5;
 constexpr double kMinLeadFraction = 0.1;
@@ -68,8 +65,8 @@ std::optional<LinkBudget> SharedLinkEntry::ComputeBudget() const {
   return budget;
 }
 
-SharedLinkTable::SharedLinkTable(Planner& planner, const NodeTable& nodes, double byte_scale)
-    : planner_(planner), nodes_(nodes), max_budget_(kMaxBudget.ScaleBy(byte_scale)) {}
+SharedLinkTable::SharedLinkTable(Planner& planner, const NodeTable& nodes)
+    : planner_(planner), nodes_(nodes) {}
 
 SharedLinkIndex SharedLinkTable::PutRecord(const pb::SharedLinkRecord& record, LedgerTime now) {
   auto link = std::ranges::find(links_, record.name(), &SharedLinkEntry::name);
@@ -179,7 +176,9 @@ bool SharedLinkTable::ResolveMembers(SharedLinkEntry& link) const {
 void SharedLinkTable::UpdatePlanner(SharedLinkIndex index, LedgerTime now) {
   SharedLinkEntry& link = links_[index];
   std::optional<LinkBudget> budget = link.ComputeBudget();
-  if (link.relays.empty() || (budget && budget->measured > max_budget_)) budget.reset();
+  // A shard leaves a link unconstrained if its ledger cannot hold its share.
+  if (link.relays.empty() || (budget && budget->measured > planner_.GetMaxLinkRate()))
+    budget.reset();
   link.is_enforced = budget.has_value();
   planner_.SetSharedLink(index, {link.name(), link.origins, link.relays, budget}, now);
 }

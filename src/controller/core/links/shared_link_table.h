@@ -47,7 +47,7 @@ struct UnreservedRates {
 class SharedLinkTable {
  public:
   // `planner` and `nodes` must outlive the table.
-  SharedLinkTable(Planner& planner, const NodeTable& nodes, double byte_scale);
+  SharedLinkTable(Planner& planner, const NodeTable& nodes);
 
   // Replaces the record of the same name, or adds a link, which may take a removed link's index.
   SharedLinkIndex PutRecord(const pb::SharedLinkRecord& record, LedgerTime now);
@@ -73,7 +73,6 @@ class SharedLinkTable {
 
   Planner& planner_;
   const NodeTable& nodes_;
-  const Rate max_budget_;
   std::vector<SharedLinkEntry> links_;
   std::map<std::string, std::optional<Rate>> caps_;
 };
