@@ -468,6 +468,26 @@ TEST_F(CapacityEstimatorTest, TheLimitRisesInOneStepAfterTheHoldDown) {
   EXPECT_EQ(estimator_.limit(), kLinkRate);
 }
 
+// A relay's queue holds back 50 ms of a saturated shared link, and releases them in one slot.
+TEST(SharedLinkProofTest, ReleasedBytesDoNotRaiseTheProofOfALinkWithAQueue) {
+  constexpr Rate kCapacity = 200_Mbps;
+  CapacityEstimator estimator(LinkKind::kDeclared, kLinkRate, /*byte_scale=*/1);
+  Instant now{100s};
+  estimator.SetDemand(kLinkRate / 2, now);
+  const auto add_slot = [&](Duration delivered_time, Duration queue_delay) {
+    estimator.AddSlot({.end_time = now += kSlotTime,
+                       .duration = kSlotTime,
+                       .delivered = kCapacity * delivered_time,
+                       .queue_delay = queue_delay});
+    EXPECT_LE(estimator.measured(), kCapacity);
+  };
+  add_slot(kSlotTime, 30ms);
+  for (int count = 0; count < 5; ++count) add_slot(kSlotTime / 2, 0ms);
+  add_slot(kSlotTime + 50ms, 0ms);
+  for (int count = 0; count < kSlotsPerCycle; ++count) add_slot(kSlotTime, 0ms);
+  EXPECT_GT(estimator.measured(), kCapacity.ScaleBy(0.8));
+}
+
 // The parameter is the time that the link's token bucket holds, in milliseconds.
 class TokenBucketTest : public CapacityEstimatorTest, public testing::WithParamInterface<int> {
  protected:

@@ -57,6 +57,12 @@ constexpr double kMinPacingFraction = 0.65;
 // false suspicion stalls no stream.
 constexpr double kMinMeasuringFraction = 0.1;
 
+// A relay's queue lies behind a shared link, and can release all of its time into the window of a
+// proof. Timestamps go to only some relays, so they need not show that.
+constexpr Duration kMaxReleasedTime = 50ms;
+// A link that proves this fraction of its limit has a queue because it is full.
+constexpr double kMaxSuspectFraction = 0.9;
+
 // A bottleneck whose queue timestamps show has a limit within this many cycles.
 constexpr int kMaxShortCycleCount = 5;
 
@@ -174,7 +180,11 @@ void CapacityEstimator::AddSlot(LinkSlot slot) {
   // If it has a queue too, it may be slower than it seems, unless it seems as fast as expected.
   const Rate trusted_rate = kind_ != LinkKind::kNode ? GetUsableLimit() : Rate();
   const SlotHistory::Window window = history_.FindBestWindow(kMinProofTime, trusted_rate);
-  proofs_.push_back({window.start_time + kProofLifetime, window.rate});
+  Proof& proof = proofs_.emplace_back(window.start_time + kProofLifetime, window.rate, window.rate);
+  if (kind_ != LinkKind::kNode) {
+    proof.min_rate = history_.FindBestWindow(kMinProofTime, trusted_rate, kMaxReleasedTime).rate;
+    if (slot.queue_delay >= BusySlotFilter::kMinBusyQueueDelay) queue_time_ = now;
+  }
   confirmation_.AddProof(window.rate, limit_, window.start_time);
   is_starved_ = ClassifyStarvation(slot.stolen_fraction) == StarvationLevel::kSevere;
   if (test_proof_) {
@@ -236,14 +246,20 @@ void CapacityEstimator::HandleDrop(const MeasuredDrop& drop, Instant now) {
 
 Rate CapacityEstimator::FindProvenRate(Instant time) const {
   Rate rate;
-  for (const TimedRate& proof : proofs_) {
-    if (proof.time > time) rate = std::max(rate, proof.rate);
+  Rate min_rate;
+  for (const Proof& proof : proofs_) {
+    if (proof.expiry_time <= time) continue;
+    rate = std::max(rate, proof.rate);
+    min_rate = std::max(min_rate, std::min(proof.min_rate, proof.rate));
   }
-  return rate;
+  // The link is then probably a bottleneck whose rate is unknown, so any error overbooks it.
+  const bool is_suspect = queue_time_ > time - kProofLifetime &&
+                          rate < std::min(sufficient_rate_, limit_.ScaleBy(kMaxSuspectFraction));
+  return is_suspect ? min_rate : rate;
 }
 
 void CapacityEstimator::ExpireProofs(Instant now) {
-  while (!proofs_.empty() && proofs_.front().time <= now) proofs_.pop_front();
+  while (!proofs_.empty() && proofs_.front().expiry_time <= now) proofs_.pop_front();
   const Rate proven = GetProvenRate(now);
   const Rate stable = proven.ScaleBy(1 - kProofScatterFraction);
   const Rate rate = proven == GetUsableLimit() ? proven : std::clamp(target_, stable, proven);

@@ -72,6 +72,12 @@ class CapacityEstimator {
     Rate rate;
   };
 
+  struct Proof {
+    Instant expiry_time;
+    Rate rate;
+    Rate min_rate;  // If the relays' queues have released bytes into its window.
+  };
+
   Rate GetUsableLimit() const;
   Rate FindProvenRate(Instant time) const;  // By the proofs that are valid at `time`.
   std::optional<Rate> GetMeasuringRate() const;
@@ -90,7 +96,8 @@ class CapacityEstimator {
   Rate target_;
   Rate sufficient_rate_;           // A proof of it needs no padding towards target_.
   std::deque<TimedRate> demands_;  // Of the last second, ascending in both fields.
-  std::deque<TimedRate> proofs_;   // With their expiry times.
+  std::deque<Proof> proofs_;
+  Instant queue_time_ = Instant::min();  // When a shared link last had a queue.
   SlotHistory history_;
   LastingDelay lasting_delay_;
   DropDetector detector_;

@@ -23,7 +23,8 @@ void SlotHistory::AddSlot(const LinkSlot& slot) {
   if (slots_.size() > kSlotsPerCycle + 1) slots_.pop_back();
 }
 
-SlotHistory::Window SlotHistory::FindBestWindow(Duration min_duration, Rate trusted_rate) const {
+SlotHistory::Window SlotHistory::FindBestWindow(Duration min_duration, Rate trusted_rate,
+                                                Duration added_time) const {
   Window best;
   Duration max_delay{};
   Bytes size;
@@ -36,8 +37,9 @@ SlotHistory::Window SlotHistory::FindBestWindow(Duration min_duration, Rate trus
     // A queue behind the link, or a shaper that was late, releases bytes faster than the link can.
     const Duration drained_time =
         std::max(*slots_[index + 1].queue_delay - *slots_.front().queue_delay, 0us);
-    Rate rate = size / (duration + kBucketTime + drained_time);
-    if (rate < trusted_rate) rate = size / (duration + kBucketTime + drained_time + max_delay);
+    const Duration counted_time = duration + kBucketTime + drained_time;
+    Rate rate = size / (counted_time + added_time);
+    if (rate < trusted_rate) rate = size / (counted_time + std::max(max_delay, added_time));
     if (rate > best.rate) best = {slots_.front().end_time - duration, rate};
   }
   return best;

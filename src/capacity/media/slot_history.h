@@ -45,7 +45,8 @@ class SlotHistory {
   // Of the windows that end with the newest slot and last about `min_duration` or longer, the one
   // that proves the highest rate.
   // A window below `trusted_rate` counts as longer by its longest queue.
-  Window FindBestWindow(Duration min_duration, Rate trusted_rate) const;
+  // Each counts as longer by `added_time`.
+  Window FindBestWindow(Duration min_duration, Rate trusted_rate, Duration added_time = {}) const;
   // The lowest upper bound of the link's rate that the slots which began at `start_time` or later
   // give, if the link was busy throughout them. Absent if they span less than `min_duration`.
   std::optional<Rate> FindRateBound(Instant start_time, Duration min_duration,
