@@ -40,8 +40,20 @@ TrafficMeter::Flow::Flow(TrafficMeter& meter, int descriptor, const std::string&
   meter_.flows_.push_back(this);
 }
 
+// If a system call fails, the flow is read every time.
+void TrafficMeter::Flow::SetIdleSkipping(bool is_enabled) {
+  if (is_enabled && !is_in_epoll_ && meter_.direction_ == LinkDirection::kIngress) {
+    const std::scoped_lock lock(meter_.mutex_);
+    if (!meter_.epoll_) meter_.epoll_ = FileDescriptor(::epoll_create1(EPOLL_CLOEXEC));
+    epoll_event event{.events = EPOLLIN, .data = {.ptr = this}};
+    is_in_epoll_ = ::epoll_ctl(meter_.epoll_.get(), EPOLL_CTL_ADD, descriptor_, &event) == 0;
+  }
+  is_skippable_ = is_enabled && is_in_epoll_;
+}
+
 TrafficMeter::Flow::~Flow() {
   const std::scoped_lock lock(meter_.mutex_);
+  if (is_in_epoll_) ::epoll_ctl(meter_.epoll_.get(), EPOLL_CTL_DEL, descriptor_, nullptr);
   const Bytes sent = delivered_ + statistics_.in_flight;  // A reset clears the kernel's count.
   UpdateDelivered();
   // A viewer that seeks resets its connection, and never acknowledges what was on the link.
@@ -56,7 +68,7 @@ TrafficMeter::Flow::~Flow() {
 TrafficMeter::Reading TrafficMeter::Read() {
   const std::scoped_lock lock(mutex_);
   const Instant now = ReadClock();
-  if (direction_ == LinkDirection::kIngress) MarkReadableFlows();
+  if (epoll_) MarkReadableFlows();
   for (Flow* flow : flows_) {
     if (flow->MayHaveDelivered(now)) flow->UpdateDelivered();
   }
@@ -65,20 +77,13 @@ TrafficMeter::Reading TrafficMeter::Read() {
           FromSeconds(last_round_trip_s_)};
 }
 
-// Bytes count on arrival, even if their reader is late. One poll finds them on all idle flows.
+// Bytes count on arrival, even if their reader is late.
 void TrafficMeter::MarkReadableFlows() {
-  idle_descriptors_.clear();
-  bool has_idle_flow = false;
-  for (const Flow* flow : flows_) {
-    const bool is_idle = !flow->MayHaveDelivered({});
-    idle_descriptors_.push_back({.fd = is_idle ? flow->descriptor_ : -1, .events = POLLIN});
-    has_idle_flow |= is_idle;
-  }
-  if (!has_idle_flow) return;
-  const bool has_failed = ::poll(idle_descriptors_.data(), idle_descriptors_.size(), 0) < 0;
-  for (Flow* flow : flows_) {
-    if (has_failed || idle_descriptors_[flow->index_].revents != 0) flow->MarkRead();
-  }
+  if (flows_.empty()) return;
+  events_.resize(flows_.size());
+  const int count = ::epoll_wait(epoll_.get(), events_.data(), static_cast<int>(events_.size()), 0);
+  for (int index = 0; index < count; ++index)
+    static_cast<Flow*>(events_[index].data.ptr)->MarkRead();
 }
 
 void TrafficMeter::AddRoundTrip(Duration round_trip, Bytes size) {

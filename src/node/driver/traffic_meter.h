@@ -1,6 +1,6 @@
 #pragma once
 
-#include <poll.h>
+#include <sys/epoll.h>
 
 #include <atomic>
 #include <map>
@@ -8,6 +8,7 @@
 #include <string>
 #include <vector>
 
+#include "base/file_descriptor.h"
 #include "node/core/capacity/capacity_effects.h"
 #include "node/driver/tcp_statistics.h"
 
@@ -33,7 +34,7 @@ class TrafficMeter {
 
     // Ingress only: lets the meter skip the connection while it is idle. The owner must then call
     // MarkRead after each read, and must not raise SO_RCVLOWAT.
-    void SetIdleSkipping(bool is_enabled) { is_skippable_ = is_enabled; }
+    void SetIdleSkipping(bool is_enabled);
     void MarkRead() { has_read_.store(true, std::memory_order_relaxed); }
 
    private:
@@ -50,8 +51,9 @@ class TrafficMeter {
     TrafficMeter& meter_;
     const int descriptor_;
     std::atomic<Instant> write_time_ = kNoWrite;  // Of the first write since the last update.
+    bool is_in_epoll_ = false;  // Only the owner uses it.
     std::atomic<bool> is_skippable_ = false;
-    std::atomic<bool> has_read_ = false;  // Since the last update.
+    std::atomic<bool> has_read_ = false;          // Since the last update.
     // Guarded by the meter's mutex.
     size_t index_ = 0;
     TcpStatistics statistics_;
@@ -82,7 +84,8 @@ class TrafficMeter {
   const LinkDirection direction_;
   std::mutex mutex_;
   std::vector<Flow*> flows_;
-  std::vector<pollfd> idle_descriptors_;  // Ingress only. By flow, and negative for an active one.
+  FileDescriptor epoll_;  // Has each flow that has ever been skippable.
+  std::vector<epoll_event> events_;
   Bytes delivered_;
   Bytes lossy_size_;
   double mean_round_trip_s_ = 0;

@@ -50,7 +50,8 @@ Task<Status> CapacityForwarder::SendCapacities(StreamSocket stream, std::weak_pt
   WL_CO_RETURN_IF_ERROR(co_await socket.WriteAll(mode, ReadClock() + kTimeout));
   Instant send_time = ReadClock();
   while (!is_needed.expired()) {
-    co_await SleepFor(kForwardingInterval);
+    // The connections share one wakeup.
+    co_await SleepFor(kForwardingInterval - ReadClock().time_since_epoch() % kForwardingInterval);
     const std::optional<pb::ForwardedCapacity> capacity = callbacks_.get_unreported_capacity();
     if (!capacity && ReadClock() - send_time < kKeepaliveInterval) continue;
     send_time = ReadClock();
