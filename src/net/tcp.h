@@ -47,6 +47,8 @@ struct ListenOptions {
   int max_connection_count = 100'000;
   // Called on the server's threads for each connection that is refused or long delayed.
   std::function<void()> overload_listener = [] {};
+  // Called on the server's threads for each connection that has completed its TLS handshake.
+  std::function<void(int descriptor)> handshake_listener = [](int) {};
   // While a client has few connections, its TLS handshakes precede those of others if it offers a
   // session ticket of this signer, or has a preferred address. Called on the server's threads.
   std::function<std::optional<Signer>()> get_ticket_signer = [] { return std::nullopt; };

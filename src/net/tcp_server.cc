@@ -176,6 +176,7 @@ class ThreadedTcpServer final : public TcpServer {
       const Status handshake = co_await socket.CompleteHandshake(connection.handshake_deadline);
       if (!handshake) co_return;
       connection.socket = socket.Release();
+      options_.handshake_listener(connection.socket.descriptor());
     }
     co_await ServeConnection(std::move(connection));
   }

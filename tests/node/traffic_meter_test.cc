@@ -13,7 +13,7 @@ namespace wavelength {
 namespace {
 
 // A loopback connection whose receiver is an ingress flow that the meter skips while it is idle.
-class IdleIngressFlowTest : public testing::Test {
+class TrafficMeterTest : public testing::Test {
  protected:
   static constexpr Bytes kMessageSize = 1000_B;
 
@@ -38,16 +38,26 @@ class IdleIngressFlowTest : public testing::Test {
   std::optional<TrafficMeter::Flow> flow_;
 };
 
-TEST_F(IdleIngressFlowTest, BytesCountBeforeTheirOwnerReadsThem) {
+TEST_F(TrafficMeterTest, BytesCountBeforeTheirOwnerReadsThem) {
   EXPECT_TRUE(WaitUntil([&] { return meter_.Read().delivered == kMessageSize; }));
 }
 
-TEST_F(IdleIngressFlowTest, BytesThatHaveBeenReadCountOnceTheFlowIsMarked) {
+TEST_F(TrafficMeterTest, BytesThatHaveBeenReadCountOnceTheFlowIsMarked) {
   ASSERT_EQ(::recv(receiver_.get(), buffer_.data(), buffer_.size(), MSG_WAITALL),
             kMessageSize.count());
   EXPECT_EQ(meter_.Read().delivered, 0_B);
   flow_->MarkRead();
   EXPECT_EQ(meter_.Read().delivered, kMessageSize);
+}
+
+TEST_F(TrafficMeterTest, AHandshakeCountsOnceAlthoughItsConnectionThenGetsAFlow) {
+  ASSERT_TRUE(WaitUntil([&] { return !ReadTcpStatistics(sender_.get()).has_outstanding_data; }));
+  TrafficMeter egress_meter(LinkDirection::kEgress);
+  egress_meter.AddHandshake(sender_.get());
+  TrafficMeter::Flow flow(egress_meter, sender_.get());
+  flow.MarkWritten();
+  EXPECT_GE(egress_meter.Read().delivered, kMessageSize);
+  EXPECT_LT(egress_meter.Read().delivered, kMessageSize * 3 / 2);
 }
 
 }  // namespace

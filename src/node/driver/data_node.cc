@@ -100,6 +100,8 @@ Status DataNode::Start(HttpRouter router, std::function<void(MetricRegistry&)> u
   };
   // Playing streams need no controller, so a node that answers is healthy.
   AddMonitoringRoutes(router, data_directory_, serialize_metrics, [] { return Status(); });
+  http_options_.listen.handshake_listener =
+      std::bind_front(&TrafficMeter::AddHandshake, &GetMeter(LinkDirection::kEgress));
   WL_ASSIGN_OR_RETURN(http_server_, StartHttpServer(http_options_, std::move(router)));
   for (const ControllerConfig& controller : controllers_) {
     link_.Connect(controller, [this, &controller, handle_command](const CommandHandle& command) {

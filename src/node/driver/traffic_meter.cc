@@ -14,6 +14,8 @@ constexpr Duration kMaxAcknowledgementAge = 1s;
 constexpr Bytes kRoundTripAveragingSize = 1_MiB;
 // From the first segment of a write until it is marked, and until the end of a reading.
 constexpr Duration kMaxWriteTime = 2ms;
+// Segments without data, for the ClientHello and the client's Finished.
+constexpr int kHandshakeAcknowledgementCount = 2;
 // A path that retransmits less is assumed to lose segments at random.
 constexpr double kMinLossFraction = 0.02;
 
@@ -73,8 +75,18 @@ TrafficMeter::Reading TrafficMeter::Read() {
     if (flow->MayHaveDelivered(now)) flow->UpdateDelivered();
   }
   unread_size_ = 0_B;
+  delivered_ += Bytes(handshake_size_.exchange(0, std::memory_order_relaxed));
   return {delivered_, delivered_by_region_, lossy_size_, FromSeconds(mean_round_trip_s_),
           FromSeconds(last_round_trip_s_)};
+}
+
+void TrafficMeter::AddHandshake(int descriptor) {
+  const TcpStatistics statistics = ReadTcpStatistics(descriptor);
+  const Bytes overhead =
+      ComputeShortSegmentOverhead(statistics.acknowledged, statistics.acknowledged_segment_count +
+                                                               kHandshakeAcknowledgementCount);
+  handshake_size_.fetch_add((statistics.acknowledged + overhead).count(),
+                            std::memory_order_relaxed);
 }
 
 // Bytes count on arrival, even if their reader is late.

@@ -51,9 +51,9 @@ class TrafficMeter {
     TrafficMeter& meter_;
     const int descriptor_;
     std::atomic<Instant> write_time_ = kNoWrite;  // Of the first write since the last update.
-    bool is_in_epoll_ = false;  // Only the owner uses it.
+    bool is_in_epoll_ = false;                    // Only the owner uses it.
     std::atomic<bool> is_skippable_ = false;
-    std::atomic<bool> has_read_ = false;          // Since the last update.
+    std::atomic<bool> has_read_ = false;  // Since the last update.
     // Guarded by the meter's mutex.
     size_t index_ = 0;
     TcpStatistics statistics_;
@@ -73,6 +73,10 @@ class TrafficMeter {
 
   explicit TrafficMeter(LinkDirection direction) : direction_(direction) {}
 
+  // Egress only: counts what a connection has delivered before its Flow exists. The handshakes of a
+  // mass failover would otherwise read as a capacity drop.
+  void AddHandshake(int descriptor);
+
   // Costs one system call for each active flow.
   Reading Read();
 
@@ -82,6 +86,7 @@ class TrafficMeter {
   void MarkReadableFlows();
 
   const LinkDirection direction_;
+  std::atomic<int64_t> handshake_size_ = 0;  // Since the last reading, which holds mutex_ for long.
   std::mutex mutex_;
   std::vector<Flow*> flows_;
   FileDescriptor epoll_;  // Has each flow that has ever been skippable.
