@@ -33,6 +33,14 @@ def test_origin_site_follows_its_host(tmp_path):
         ("b", "east"), ("c", "site-0")]
 
 
+def test_failure_domain_defaults_to_the_host(tmp_path):
+    run_wavelength("init", tmp_path, "--store=a", "--controller=a", "--origin=a,a,b",
+                   "--relay=c,c,d")
+    config = tomllib.loads((tmp_path / "cluster.toml").read_text())
+    assert [node.get("failure_domain") or node["host"]
+            for node in config["origin"] + config["relay"]] == list("aabccd")
+
+
 def test_named_host_listens_on_both_address_families(tmp_path):
     run_wavelength("init", tmp_path, "--store=a", "--controller=a", "--origin=a",
                    "--relay=a,10.0.0.1,fd00::1")

@@ -93,6 +93,12 @@ void AssignHosts(const InitOptions& options, const std::vector<std::string>& hos
   }
 }
 
+// Replaces a scenario's synthetic failure domains with the default, which is the node's host.
+void ClearFailureDomains(ClusterConfig& config) {
+  for (OriginConfig& origin : config.origins) origin.failure_domain.clear();
+  for (RelayConfig& relay : config.relays) relay.failure_domain.clear();
+}
+
 bool HaveCommonAddress(const NodeConfig& first, const NodeConfig& second) {
   const auto is_wildcard = [](const NodeConfig& node) {
     return node.bind_address == "0.0.0.0" || node.bind_address == "::";
@@ -131,6 +137,7 @@ Status WriteNewConfig(const InitOptions& options, const std::vector<std::string>
                                                    : LoadMatchingScenario(options));
   ClusterConfig config = DescribeScenarioCluster(scenario);
   if (!hosts.empty()) AssignHosts(options, hosts, config);
+  if (options.scenario_file.empty()) ClearFailureDomains(config);
   const bool has_catalog = !options.scenario_file.empty() && scenario.catalog.title_count > 0;
   if (has_catalog) config.catalog.directory = "catalog";
   const bool is_local = std::ranges::all_of(
