@@ -5,6 +5,7 @@
 #include "admission/admission_queue.h"
 #include "admission/cache/cache_policy.h"
 #include "admission/cache/window_policy.h"
+#include "admission/ledger/parallel_load_adder.h"
 #include "admission/ledger/resource_usage.h"
 #include "admission/logged_load.h"
 #include "admission/placement/region_choice.h"
@@ -15,6 +16,8 @@
 #include "admission/replanning/path_repair.h"
 #include "admission/reservation_codec.h"
 #include "admission/segments.h"
+#include "base/parallel_for.h"
+#include "base/prefetch.h"
 
 namespace wavelength {
 namespace {
@@ -24,14 +27,15 @@ constexpr Duration kMinRetryAfter = 1s;
 constexpr Duration kSpareRequestLifetime = 100ms;
 
 // Leaves `renditions` unset.
-PlannedStream MakeStream(Ledger& ledger, StreamId id, std::shared_ptr<const PlacedTitle> title,
+PlannedStream MakeStream(const Region* region, StreamId id,
+                         std::shared_ptr<const PlacedTitle> title,
                          const pb::StreamRequest& request) {
   const RenditionLadder ladder = title->title->renditions();
   const Rate access_rate(request.max_rate_bps());
   return {.id = id,
           .title = std::move(title),
           .ladder = ladder,
-          .region = &ledger.GetOrAddRegion(request.region()),
+          .region = region,
           .client_buffer_size = Bytes(request.client_buffer_bytes()),
           .access_rate = access_rate > Rate() ? std::optional(access_rate) : std::nullopt,
           .requested_position = Duration(request.position_us()),
@@ -42,6 +46,25 @@ PlannedStream MakeStream(Ledger& ledger, StreamId id, std::shared_ptr<const Plac
           .is_dash = request.is_dash(),
           .segment_window = Duration(request.segment_window_us()),
           .segment_lead = request.segment_window_us() > 0 ? ComputeSegmentLead(ladder) : 0us};
+}
+
+// Leaves `region` unset. Thread-safe.
+std::unique_ptr<PlannedStream> DecodeStream(StreamId id, std::shared_ptr<const PlacedTitle> title,
+                                            const pb::Reservation& reservation) {
+  auto stream = std::make_unique<PlannedStream>(
+      MakeStream(nullptr, id, std::move(title), reservation.request()));
+  stream->cannot_reconnect |= stream->is_stock_player && !reservation.request().can_reconnect();
+  Reservation decoded = DecodeReservation(stream->ladder, reservation);
+  // A cache fill has no client.
+  if (SetPlayableRenditions(*stream)) {
+    stream->renditions = {decoded.rendition(), decoded.rendition()};
+  }
+  // The guard margin, on which the renditions depend, may have grown since the admission.
+  if (!decoded.splices.empty()) {
+    stream->renditions.best = std::min(stream->renditions.best, decoded.rendition());
+  }
+  stream->reservation = std::move(decoded);
+  return stream;
 }
 
 std::optional<Refusal> CheckPosition(const Title& title, Duration position) {
@@ -287,7 +310,8 @@ PlanOutcome Planner::AdmitStream(StreamId id, std::shared_ptr<const PlacedTitle>
                                  LedgerTime now, uint64_t viewer_key, bool queues_for_probe,
                                  std::optional<NodeIndex> preferred_relay) {
   Components& state = components_->AdvanceTo(now);
-  PlannedStream stream = MakeStream(state.ledger, id, std::move(title), request);
+  PlannedStream stream =
+      MakeStream(&state.ledger.GetOrAddRegion(request.region()), id, std::move(title), request);
   stream.preferred_relay = preferred_relay;
   if (auto refusal = CheckPosition(*stream.title->title, stream.requested_position))
     return *refusal;
@@ -308,7 +332,8 @@ PlanOutcome Planner::ReplaceStream(StreamId replaced_id, StreamId id,
                                    const pb::StreamRequest& request, LedgerTime now,
                                    bool can_await_probe, std::optional<NodeIndex> preferred_relay) {
   Components& state = components_->AdvanceTo(now);
-  PlannedStream requested = MakeStream(state.ledger, id, std::move(title), request);
+  PlannedStream requested =
+      MakeStream(&state.ledger.GetOrAddRegion(request.region()), id, std::move(title), request);
   requested.preferred_relay = preferred_relay;
   if (auto refusal = CheckPosition(*requested.title->title, requested.requested_position))
     return *refusal;
@@ -630,18 +655,62 @@ void Planner::RestoreStream(StreamId id, std::shared_ptr<const PlacedTitle> titl
   if (state.streams.Find(id) != nullptr) state.streams.Erase(id);
   if (reservation.state() == pb::STREAM_ENDED) return;
 
-  PlannedStream stream = MakeStream(state.ledger, id, std::move(title), reservation.request());
-  stream.cannot_reconnect |= stream.is_stock_player && !reservation.request().can_reconnect();
-  Reservation decoded = DecodeReservation(stream.ladder, reservation);
-  // A cache fill has no client.
-  if (SetPlayableRenditions(stream)) stream.renditions = {decoded.rendition(), decoded.rendition()};
-  // The guard margin, on which the renditions depend, may have grown since the admission.
-  if (!decoded.splices.empty()) {
-    stream.renditions.best = std::min(stream.renditions.best, decoded.rendition());
+  auto stream = DecodeStream(id, std::move(title), reservation);
+  stream->region = &state.ledger.GetOrAddRegion(reservation.request().region());
+  RestoreBurst(
+      state.ledger,
+      state.streams.InsertRestored(std::move(stream), /*is_load_added=*/false).reservation);
+}
+
+void Planner::RestoreStreams(
+    std::span<const LoggedStream> streams, size_t thread_count,
+    const std::function<void(size_t index, pb::StreamRecord& record)>& read_record,
+    const std::function<void(size_t index)>& handle_insertion, LedgerTime now) {
+  struct DecodedStream {
+    std::unique_ptr<PlannedStream> stream;
+    std::string region;
+    bool is_load_added = false;
+  };
+  Components& state = components_->AdvanceTo(now);
+  // The series of a relay stay in one processor's cache while its streams are added.
+  std::vector<std::vector<uint32_t>> indices_by_relay;
+  for (uint32_t index = 0; index < streams.size(); ++index) {
+    const NodeIndex relay = streams[index].relay;
+    if (relay >= indices_by_relay.size()) indices_by_relay.resize(relay + 1);
+    indices_by_relay[relay].push_back(index);
   }
-  state.streams.Insert(std::move(stream));
-  state.streams.RestoreReservation(id, std::move(decoded));
-  RestoreBurst(state.ledger, state.streams.Get(id).reservation);
+  std::vector<DecodedStream> decoded_streams(streams.size());
+  {
+    ParallelLoadAdder adder(state.ledger);
+    RunInParallel(indices_by_relay.size(), thread_count, [&](size_t relay) {
+      pb::StreamRecord record;
+      StreamLoad load;
+      for (const uint32_t index : indices_by_relay[relay]) {
+        read_record(index, record);
+        const pb::Reservation& reservation = record.reservation();
+        auto stream = DecodeStream(streams[index].id, *streams[index].title, reservation);
+        const bool is_load_added = adder.AddLoad(stream->reservation, load);
+        decoded_streams[index] = {std::move(stream), reservation.request().region(), is_load_added};
+      }
+    });
+  }
+
+  constexpr size_t kPrefetchDistance = 4;
+  state.streams.ReserveEntries(streams.size());
+  for (size_t index = 0; index < streams.size(); ++index) {
+    if (index + 2 * kPrefetchDistance < streams.size()) {
+      PrefetchObject(*decoded_streams[index + 2 * kPrefetchDistance].stream);
+      const Reservation& next = decoded_streams[index + kPrefetchDistance].stream->reservation;
+      __builtin_prefetch(next.splices.data());
+      if (next.send)
+        PrefetchBytes(next.send->prefix.data(), std::span(next.send->prefix).size_bytes());
+    }
+    auto& [stream, region, is_load_added] = decoded_streams[index];
+    stream->region = &state.ledger.GetOrAddRegion(region);
+    RestoreBurst(state.ledger,
+                 state.streams.InsertRestored(std::move(stream), is_load_added).reservation);
+    handle_insertion(index);
+  }
 }
 
 std::string Planner::FormatResource(ResourceId resource) const {

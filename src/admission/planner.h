@@ -1,11 +1,13 @@
 #pragma once
 
+#include <functional>
 #include <memory>
 #include <span>
 #include <vector>
 
 #include "admission/stream_types.h"
 #include "base/admission_config.h"
+#include "protocol/log.pb.h"
 
 namespace wavelength {
 
@@ -22,6 +24,12 @@ struct OtherShardsState {
   // The link takes no request that arrived later.
   LedgerTime first_arrival_time = LedgerTime::max();
   bool has_returning_viewers = false;  // See Planner::HasReturningViewers.
+};
+
+struct LoggedStream {
+  StreamId id = 0;
+  const std::shared_ptr<const PlacedTitle>* title = nullptr;
+  NodeIndex relay = 0;  // A hint: one thread restores the streams of a relay.
 };
 
 // Decides the path, rendition and schedules of every stream of one shard. Deterministic, also after
@@ -149,6 +157,14 @@ class Planner {
   // Log replay: inserts, replaces or (STREAM_ENDED) erases, with no planning and no capacity check.
   void RestoreStream(StreamId id, std::shared_ptr<const PlacedTitle> title,
                      const pb::Reservation& reservation, LedgerTime now);
+  // The same for streams that the planner lacks and that have not ended, on `thread_count` threads.
+  // `read_record` fills its second argument for an index of `streams`, on any of them. The
+  // streams are then inserted in their order on this thread, each followed by `handle_insertion`.
+  // The result does not depend on `thread_count`.
+  void RestoreStreams(
+      std::span<const LoggedStream> streams, size_t thread_count,
+      const std::function<void(size_t index, pb::StreamRecord& record)>& read_record,
+      const std::function<void(size_t index)>& handle_insertion, LedgerTime now);
 
   // "relay-3/egress", or the name of a shared link.
   std::string FormatResource(ResourceId resource) const;

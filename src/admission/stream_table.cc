@@ -1,5 +1,7 @@
 #include "admission/stream_table.h"
 
+#include <bit>
+
 #include "admission/placement/scene_downgrade.h"
 #include "admission/placement/start_burst.h"
 #include "admission/playback_position.h"
@@ -18,16 +20,39 @@ bool IsDegraded(const PlannedStream& stream) {
 }
 
 const PlannedStream& StreamTable::Insert(PlannedStream stream) {
-  const bool is_new = entry_indices_.emplace(stream.id, entries_.size()).second;
-  WL_CHECK(is_new && stream.reservation.state == pb::STREAM_ENDED);
+  return *AppendEntry(std::make_unique<PlannedStream>(std::move(stream))).stream;
+}
+
+const PlannedStream& StreamTable::InsertRestored(std::unique_ptr<PlannedStream> stream,
+                                                 bool is_load_added) {
+  Reservation reservation = std::exchange(stream->reservation, {});
+  StreamTableEntry& entry = AppendEntry(std::move(stream));
+  ExchangeReservation(entry, std::move(reservation));
+  if (is_load_added) {
+    ledger_.CountClaims(ledger_.ListPrimaryClaims(entry.stream->reservation), *entry.stream, 1);
+  } else {
+    AddToLedger(*entry.stream, 1);
+  }
+  return *entry.stream;
+}
+
+void StreamTable::ReserveEntries(size_t added_count) {
+  if (added_count <= entries_.size()) return;  // They grow at most once.
+  entries_.reserve(std::bit_ceil(entries_.size() + added_count));
+  entry_indices_.reserve(entries_.size() + added_count);
+}
+
+StreamTableEntry& StreamTable::AppendEntry(std::unique_ptr<PlannedStream> stream) {
+  const bool is_new = entry_indices_.emplace(stream->id, entries_.size()).second;
+  WL_CHECK(is_new && stream->reservation.state == pb::STREAM_ENDED);
   StreamTableEntry& entry = entries_.emplace_back();
-  replan_flags_.push_back(1);
   entries_by_relay_.AppendEntry();
   entries_by_origin_.AppendEntry();
-  entry.title_version = stream.title_version();
-  stream.demanded_rendition = stream.renditions.best;
-  entry.stream = std::make_unique<PlannedStream>(std::move(stream));
-  return *entry.stream;
+  replan_flags_.push_back(1);
+  entry.title_version = stream->title_version();
+  stream->demanded_rendition = stream->renditions.best;
+  entry.stream = std::move(stream);
+  return entry;
 }
 
 void StreamTable::Erase(StreamId id) {

@@ -82,6 +82,10 @@ class StreamTable {
 
   // Adds a stream that has no reservation. The result is valid until the stream is erased.
   const PlannedStream& Insert(PlannedStream stream);
+  // Adds a stream with a reservation that is already in the log. If `is_load_added`, the ledger's
+  // series have its load; see ParallelLoadAdder.
+  const PlannedStream& InsertRestored(std::unique_ptr<PlannedStream> stream, bool is_load_added);
+  void ReserveEntries(size_t added_count);
   // Releases the stream's reservation at once, with any pending change.
   void Erase(StreamId id);
   const PlannedStream* Find(StreamId id) const;
@@ -130,6 +134,7 @@ class StreamTable {
   void AbortChange(StreamId id);
 
  private:
+  StreamTableEntry& AppendEntry(std::unique_ptr<PlannedStream> stream);
   const StreamLoad& ComputeLoad(const Reservation& reservation);
   // Adds the stream's reservation with `sign`. Returns its load, or null if the ledger's worker
   // takes the update.

@@ -12,9 +12,20 @@ namespace {
 
 // etcd applies no append while it deletes, so a trim proceeds in short steps.
 constexpr uint64_t kTrimStepBatchCount = 256;
+// etcd and the decoding each take about twice as long for a page as the core does.
+constexpr size_t kPrefetchedPageCount = 6;
 
 EtcdCondition RequirePresent(std::string key) {
   return {.keys = {std::move(key)}, .is_negated = true};
+}
+
+// A batch has about ten objects for each record, which another thread frees.
+std::shared_ptr<pb::LogBatch> MakeBatchInArena(size_t serialized_size) {
+  google::protobuf::ArenaOptions options;
+  options.start_block_size = options.max_block_size =
+      std::clamp<size_t>(2 * serialized_size, 512, 64 << 10);
+  const auto arena = std::make_shared<google::protobuf::Arena>(options);
+  return {arena, google::protobuf::Arena::CreateMessage<pb::LogBatch>(arena.get())};
 }
 
 }  // namespace
@@ -94,16 +105,63 @@ Task<Result<LogPage>> ShardLog::ReadForReplay(uint64_t sequence) {
       sequence = std::max<uint64_t>(sequence, ParseNumber<int64_t>(entry.value).value_or(1));
     }
   }
+  if (!prefetches_.empty()) {
+    LogPage page = co_await TakePrefetchedBatches(sequence);
+    if (!page.batches.empty()) co_return page;
+  }
   Result<LogPage> page = co_await Read(sequence);
-  if (page) is_replay_current_ = !page->has_more;
+  if (!page) co_return page;
+  // A reader that is only one page behind gains nothing.
+  if (page->has_more && !is_replay_current_) StartPrefetches(page->batches.back()->sequence() + 1);
+  is_replay_current_ = !page->has_more;
   co_return page;
 }
 
+void ShardLog::StartPrefetches(uint64_t sequence) {
+  while (prefetches_.size() < kPrefetchedPageCount) {
+    const uint64_t begin = prefetches_.empty() ? sequence : prefetches_.back().end;
+    const uint64_t end = begin + page_size_;
+    const auto read_page = [this, begin, end] {
+      pthread_setname_np(pthread_self(), "log-prefetch");
+      return RunBlocking(ReadPage({FormatKey(begin), FormatKey(end)}, end - begin));
+    };
+    prefetches_.push_back({begin, end, std::async(std::launch::async, read_page)});
+  }
+}
+
+Task<LogPage> ShardLog::TakePrefetchedBatches(uint64_t sequence) {
+  LogPage result{.has_more = true};
+  const std::function<void()> take_pages = [&] {
+    // It waits only for the first page.
+    while (!prefetches_.empty() &&
+           (result.batches.empty() ||
+            prefetches_.front().page.wait_for(0s) == std::future_status::ready)) {
+      PrefetchedPage prefetch = std::move(prefetches_.front());
+      prefetches_.pop_front();
+      const Result<LogPage> page = prefetch.page.get();
+      // Only a new read can tell a trim from the log's end, or show that the log still ends there.
+      if (!page || prefetch.begin != sequence || page->batches.size() != prefetch.end - sequence) {
+        return prefetches_.clear();
+      }
+      result.batches.insert(result.batches.end(), page->batches.begin(), page->batches.end());
+      sequence = prefetch.end;
+    }
+    StartPrefetches(sequence);
+  };
+  co_await RunInBackground(take_pages);
+  co_return result;
+}
+
 Task<Result<LogPage>> ShardLog::ReadKeys(EtcdKeyRange keys) {
+  // The least size follows a timeout.
+  return ReadPage(std::move(keys), page_size_.exchange(kMinEtcdPageSize));
+}
+
+Task<Result<LogPage>> ShardLog::ReadPage(EtcdKeyRange keys, size_t page_size) {
   EtcdQuery query;
   query.keys = std::move(keys);
   query.rejects_wrong_checksums = true;
-  query.page_size = page_size_.exchange(kMinEtcdPageSize);  // The size that follows a timeout.
+  query.page_size = page_size;
   WL_CO_ASSIGN_OR_RETURN(const EtcdPage page, co_await etcd_.ReadPage(query));
   page_size_ = page.entries.empty() ? query.page_size : ChooseNextPageSize(page);
   co_return DecodePage(page);
@@ -159,13 +217,13 @@ Result<LogPage> ShardLog::DecodePage(const EtcdPage& page) const {
   LogPage log_page{.has_more = page.has_more};
   auto& batches = log_page.batches;
   for (const EtcdEntry& entry : page.entries) {
-    auto batch = std::make_shared<pb::LogBatch>();
+    const std::shared_ptr<pb::LogBatch> batch = MakeBatchInArena(entry.value.size());
     if (!batch->ParseFromString(entry.value) || entry.key != FormatKey(batch->sequence()) ||
         (!batches.empty() && batch->sequence() != batches.back()->sequence() + 1)) {
       return MakeError(ErrorCode::kDataLoss, "etcd key {} does not hold the next log batch",
                        entry.key);
     }
-    batches.push_back(std::move(batch));
+    batches.push_back(batch);
   }
   return log_page;
 }

@@ -1,6 +1,8 @@
 #pragma once
 
 #include <atomic>
+#include <deque>
+#include <future>
 #include <memory>
 #include <string_view>
 
@@ -35,7 +37,8 @@ class ShardLog {
   // Records that replay may start at `sequence`, the first batch of a complete snapshot.
   Task<Status> SetReplayStart(uint64_t sequence);
   // Like Read, but a reader that starts or is far behind skips the batches before that snapshot.
-  // For one reader, with one call at a time.
+  // While the log has further pages, other threads read and decode the next ones, so a page may
+  // have `has_more` at the log's end. For one reader, with one call at a time.
   Task<Result<LogPage>> ReadForReplay(uint64_t sequence);
 
   // Deletes the batches before `sequence`. Does nothing unless that batch is in the log, so the
@@ -45,6 +48,17 @@ class ShardLog {
   const EtcdClient& etcd() const { return etcd_; }
 
  private:
+  // The batches in [begin, end).
+  struct PrefetchedPage {
+    uint64_t begin = 0;
+    uint64_t end = 0;
+    std::future<Result<LogPage>> page;
+  };
+
+  void StartPrefetches(uint64_t sequence);
+  // Empty unless the prefetches have all batches of at least one page from `sequence` on.
+  Task<LogPage> TakePrefetchedBatches(uint64_t sequence);
+  Task<Result<LogPage>> ReadPage(EtcdKeyRange keys, size_t page_size);
   Task<Result<LogPage>> ReadKeys(EtcdKeyRange keys);
   Task<Result<bool>> HasBatch(uint64_t sequence) const;
   // The first batch in [begin, last], or nothing if the log does not have batch `last`.
@@ -57,7 +71,8 @@ class ShardLog {
   const std::string replay_start_key_;
   const std::string id_key_;
   std::atomic<bool> is_replay_current_ = false;
-  std::atomic<size_t> page_size_;  // Follows the size of the batches last read.
+  std::atomic<size_t> page_size_;          // Follows the size of the batches last read.
+  std::deque<PrefetchedPage> prefetches_;  // Consecutive. Last, because their threads use the rest.
 };
 
 }  // namespace wavelength

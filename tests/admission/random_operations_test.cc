@@ -185,6 +185,27 @@ TEST_P(RandomOperationsTest, KeepEveryResourceWithinCapacityUnderAnySingleFailur
   }
 }
 
+Planner RestoreInParallel(const AdmissionConfig& config, TestNetwork& network) {
+  Planner planner(config, 0, 2);
+  // With its nodes in the ledger, the threads add a stream's load.
+  ListUsage(planner, network);
+  std::map<StreamId, std::shared_ptr<const PlacedTitle>> titles;
+  std::vector<LoggedStream> streams;
+  for (const auto& [id, reservation] : network.log) {
+    titles[id] = std::make_shared<PlacedTitle>(*network.planner.SummarizeStream(id).title);
+    streams.push_back({id, &titles[id], reservation.path().relay()});
+  }
+  const auto read_record = [&](size_t index, pb::StreamRecord& record) {
+    *record.mutable_reservation() = network.log.at(streams[index].id);
+  };
+  size_t inserted_count = 0;
+  planner.RestoreStreams(
+      streams, 4, read_record, [&](size_t index) { EXPECT_EQ(index, inserted_count++); },
+      network.now);
+  EXPECT_EQ(inserted_count, streams.size());
+  return planner;
+}
+
 TEST_P(RandomOperationsTest, AreUndoneByAbortAndReproducedByRestore) {
   for (const uint64_t seed : ListSeeds()) {
     SCOPED_TRACE(seed);
@@ -207,6 +228,8 @@ TEST_P(RandomOperationsTest, AreUndoneByAbortAndReproducedByRestore) {
       restored.RestoreStream(id, title, reservation, network.now);
     }
     ASSERT_EQ(ListUsage(restored, network), ListUsage(network.planner, network));
+    Planner parallel = RestoreInParallel(MakeConfig(), network);
+    ASSERT_EQ(ListUsage(parallel, network), ListUsage(network.planner, network));
 
     while (!network.log.empty()) {
       network.now += 300ms;

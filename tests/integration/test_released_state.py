@@ -26,8 +26,8 @@ def omit_new_fields(value, recorded):
     return value
 
 
-def start_recorded_cluster(archive_file, start_cluster, tmp_path):
-    """Returns the cluster and its recorded state."""
+def start_recorded_cluster(archive_file, start_cluster, tmp_path, delay_s=0):
+    """Returns the cluster, which starts `delay_s` after the recording, and its recorded state."""
     directory = tmp_path / "cluster"
     with tarfile.open(archive_file) as archive:
         archive.extractall(directory)
@@ -35,7 +35,7 @@ def start_recorded_cluster(archive_file, start_cluster, tmp_path):
     record = json.loads((directory / "record.json").read_text())
     # At the present time, the events would be past the audit retention.
     for index in range(2):
-        clock_offset_s = record["unix_time_s"] - time.time()
+        clock_offset_s = record["unix_time_s"] + delay_s - time.time()
         (directory / f"data/controller-{index}.clock").write_text(f"{clock_offset_s:+f}\n")
 
     return start_cluster(SCENARIO, ["--adjustable-clocks"]), record["state"]
@@ -57,6 +57,18 @@ def test_opens_the_disks_of_a_release(archive_file, start_cluster, tmp_path, net
     wait_until(lambda: cluster.send_request("GET", "/v1/titles/clip").status == 404)
     cluster.run_command("restore", cluster.directory / "titles.backup")
     wait_until(lambda: cluster.send_request("GET", "/v1/titles/clip").status == 200)
+
+
+def test_compacts_the_audit_archive_of_a_release(start_cluster, tmp_path, network_namespaces):
+    """A segment is sealed once it spans an hour."""
+    cluster, expected = start_recorded_cluster(ARCHIVE_FILES[-1], start_cluster, tmp_path, 7200)
+    for index in range(2):
+        plain_file = cluster.directory / f"data/controller-{index}/audit/{1:020}.log"
+        wait_until(lambda path=plain_file: not path.exists())
+        assert plain_file.with_suffix(".compact").exists()
+    events = list_events(cluster, "--viewer", "recorded")
+    assert omit_new_fields(events, expected["events"]) == expected["events"]
+    assert len(list_events(cluster, "--type", "refusal")) == SNAPSHOT_INTERVAL
 
 
 def test_every_normalization_form_of_an_id_names_one_title(

@@ -3,6 +3,7 @@
 #include <gtest/gtest.h>
 
 #include <future>
+#include <ranges>
 
 #include "tests/store/test_store.h"
 
@@ -61,6 +62,30 @@ TEST_F(ShardLogTest, ReplayStartsAtTheSnapshotWhileEarlierBatchesRemainReadable)
   EXPECT_EQ(get_first_sequence(log.ReadRange(5, 290)), 280);
   EXPECT_EQ(get_first_sequence(log.ReadRange(5, 280)), 0);
   EXPECT_GT(RunBlocking(log.etcd().ReadUsedSize()).value(), 0_B);
+}
+
+TEST_F(ShardLogTest, ReplayOfALongLogSkipsOnlyTrimmedBatches) {
+  // The leader's name makes a page of about ten batches.
+  for (uint64_t sequence = 1; sequence <= 150; ++sequence) {
+    ASSERT_TRUE(AppendBatch(log, sequence, std::string(100'000, 'a')));
+  }
+  std::vector<uint64_t> sequences{0};
+  const auto read_page = [&] {
+    const LogPage page = RunBlocking(log.ReadForReplay(sequences.back() + 1)).value();
+    for (const auto& batch : page.batches) sequences.push_back(batch->sequence());
+    return page.has_more;
+  };
+  ASSERT_TRUE(read_page());
+  ASSERT_TRUE(RunBlocking(log.TrimBefore(100)));
+  while (read_page()) continue;
+  ASSERT_TRUE(AppendBatch(log, 151));
+  EXPECT_FALSE(read_page());
+
+  // The prefetches may have read some of the trimmed batches.
+  const auto first_retained = std::ranges::find(sequences, 100);
+  EXPECT_TRUE(std::ranges::equal(std::span(first_retained, sequences.end()),
+                                 std::views::iota(uint64_t{100}, uint64_t{152})));
+  EXPECT_EQ(std::ranges::adjacent_find(sequences, std::greater_equal()), sequences.end());
 }
 
 TEST_F(ShardLogTest, OneOfConcurrentLeadersWins) {

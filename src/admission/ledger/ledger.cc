@@ -198,6 +198,10 @@ void Ledger::AddClaims(const ClaimList& claims, const PlannedStream& stream, con
   }
   if (load != nullptr) updater_.ApplyUpdate(applied_claims, *load, sign);
   if (!queued_claims.empty()) updater_.QueueUpdate(queued_claims, stream, sign);
+  CountClaims(claims, stream, sign);
+}
+
+void Ledger::CountClaims(const ClaimList& claims, const PlannedStream& stream, int sign) {
   const LoadUnits unreserved_floor =
       scale_.ConvertLoad(stream.GetUnreservedFloor(stream.reservation).count());
   for (const Claim& claim : claims) {

@@ -67,6 +67,8 @@ class Ledger {
   // worker adds them. `sign` is 1 or -1. The series of `kept_claims` stay as they are.
   void AddClaims(const ClaimList& claims, const PlannedStream& stream, const StreamLoad* load,
                  int sign, const ClaimList& kept_claims = {});
+  // The part of AddClaims that changes the resources' counts and budgets, and no series.
+  void CountClaims(const ClaimList& claims, const PlannedStream& stream, int sign);
   void AddHold(const CapacityHold& hold, int sign);
 
   // Records that `reservation` was checked without the holds, the spare, or at all.
@@ -114,6 +116,8 @@ class Ledger {
   void RaiseUnmeasuredDemand(ResourceId link, LoadUnits load);
 
  private:
+  friend class ParallelLoadAdder;
+
   struct Node {
     Node(LedgerUpdater& updater, NodeIndex index)
         : resources{LedgerResource(updater, {index, ResourceKind::kEgress}),

@@ -17,7 +17,8 @@ struct ControllerOptions {
   std::vector<std::string> other_shards_relays;  // According to the configuration.
   Bytes audit_archive_size = Bytes(INT64_MAX);
   uint64_t seed = 0;
-  bool has_ledger_worker = false;  // A server sets it; see Planner::StartLedgerWorker.
+  bool has_ledger_worker = false;   // A server sets it; see Planner::StartLedgerWorker.
+  size_t restore_thread_count = 1;  // For the streams of a long replay.
   // The least number of batches and records between two snapshots.
   int64_t min_snapshot_interval = 20'000;
   // How long a stock player can continue a parked stream, which holds no capacity.

@@ -1,8 +1,7 @@
 #include "controller/core/shard_state.h"
 
-#include <boost/unordered/unordered_flat_set.hpp>
-
 #include "base/check.h"
+#include "base/parallel_for.h"
 #include "base/prefetch.h"
 
 namespace wavelength {
@@ -21,6 +20,50 @@ std::vector<SpliceList> ReadPreviousHistories(const pb::StreamRecord& record) {
     histories.emplace_back(history.splices().begin(), history.splices().end());
   }
   return histories;
+}
+
+StreamRevision ReadRevision(const pb::StreamRecord& record) {
+  return {.generation = record.generation(),
+          .min_token_generation = record.min_token_generation(),
+          .playback_index = record.playback_index(),
+          .call_sequence = record.call_sequence(),
+          .cause = record.cause(),
+          .prober_key = record.prober_key(),
+          .parked_relay = record.has_parked_relay()
+                              ? std::optional<NodeIndex>(record.parked_relay())
+                              : std::nullopt,
+          .previous_histories = ReadPreviousHistories(record)};
+}
+
+std::unique_ptr<StreamEntry> MakeEntry(StreamId id, std::string viewer, uint64_t quota_key) {
+  auto entry = std::make_unique<StreamEntry>();
+  entry->id = id;
+  entry->viewer = std::move(viewer);
+  entry->quota_key = quota_key;
+  return entry;
+}
+
+using TitlesByVersion = boost::unordered_flat_map<uint64_t, std::shared_ptr<const PlacedTitle>>;
+
+// The loaded versions that `streams` lack.
+TitlesByVersion FindLoadedTitles(const UnloadedStreamTable& streams, const TitleRegistry& registry,
+                                 size_t thread_count) {
+  // The first use of a title verifies it, which takes about as long as starting a thread.
+  constexpr size_t kMinTitlesPerThread = 64;
+  std::vector<std::pair<uint64_t, std::shared_ptr<const PlacedTitle>>> titles;
+  for (const auto& [version, count] : streams.counts_by_version())
+    titles.emplace_back(version, nullptr);
+  const auto find_title = [&](size_t index) {
+    titles[index].second = registry.FindByVersion(titles[index].first);
+  };
+  if (titles.size() < 2 * kMinTitlesPerThread) {
+    for (size_t index = 0; index < titles.size(); ++index) find_title(index);
+  } else {
+    RunInParallel(titles.size(), std::min(thread_count, titles.size() / kMinTitlesPerThread),
+                  find_title);
+  }
+  std::erase_if(titles, [](const auto& title) { return title.second == nullptr; });
+  return {titles.begin(), titles.end()};
 }
 
 std::vector<StreamId> ListStreamsWithKey(const std::set<std::pair<uint64_t, StreamId>>& index,
@@ -52,6 +95,7 @@ bool StreamEntry::RecordReportSequence(uint32_t sequence) {
 
 ShardState::ShardState(const ControllerOptions& options, const TitleRegistry& titles)
     : titles_(titles),
+      restore_thread_count_(options.restore_thread_count),
       planner_(options.admission, options.shard, options.seed, SumEgress(options.layout.origins)),
       layout_(options.layout) {
   planner_.SetTitleRegistry(titles);
@@ -89,22 +133,37 @@ void ShardState::ReplayBatch(const pb::LogBatch& batch, bool defers_streams) {
 }
 
 void ShardState::RestoreLoadedStreams(LedgerTime now) {
-  boost::unordered_flat_set<uint64_t> versions;
-  for (const auto& [version, count] : unloaded_streams_.counts_by_version()) {
-    if (titles_.FindByVersion(version)) versions.insert(version);
+  const TitlesByVersion titles =
+      FindLoadedTitles(unloaded_streams_, titles_, restore_thread_count_);
+  if (titles.empty()) return;
+  std::vector<std::tuple<uint64_t, StreamId, const UnloadedStreamTable::Entry*>> records;
+  for (const auto& [id, entry] : unloaded_streams_.entries()) {
+    if (titles.contains(entry.title_version)) records.emplace_back(entry.title_version, id, &entry);
   }
-  if (versions.empty()) return;
-  std::vector<std::tuple<NodeIndex, uint64_t, StreamId>> order;
-  for (const auto& [id, record] : unloaded_streams_.records()) {
-    const uint64_t version = record.reservation().request().title_version();
-    if (versions.contains(version))
-      order.emplace_back(record.reservation().path().relay(), version, id);
+  // A title's data stays in the processor's cache while its streams are inserted.
+  std::ranges::sort(records);
+  std::vector<LoggedStream> streams;
+  streams.reserve(records.size());
+  for (const auto& [version, id, entry] : records) {
+    streams.push_back({id, &titles.at(version), entry->relay});
   }
-  // The load series of a relay stay in the processor's cache while its streams are added.
-  std::ranges::sort(order);
-  for (const auto& [relay, version, id] : order) {
-    ReplayStream(*unloaded_streams_.TakeRecord(id), now);
-  }
+
+  std::vector<std::unique_ptr<StreamEntry>> entries(streams.size());
+  const auto read_record = [&](size_t index, pb::StreamRecord& record) {
+    std::get<2>(records[index])->ParseRecord(record);
+    entries[index] = MakeEntry(record.stream_id(), record.viewer(), record.quota_key());
+    entries[index]->revision = ReadRevision(record);
+    SetSilenceStart(*entries[index], record);
+  };
+  const auto insert_entry = [&](size_t index) {
+    constexpr size_t kPrefetchDistance = 4;
+    PrefetchObject(*entries[std::min(index + kPrefetchDistance, entries.size() - 1)]);
+    StreamRevision revision = std::exchange(entries[index]->revision, {});
+    SetRevision(InsertEntry(std::move(entries[index])).id, std::move(revision));
+  };
+  streams_.reserve(streams_.size() + streams.size());
+  planner_.RestoreStreams(streams, restore_thread_count_, read_record, insert_entry, now);
+  unloaded_streams_.EraseVersions([&](uint64_t version) { return titles.contains(version); });
 }
 
 void ShardState::ReplaySwitch(const pb::StreamGeneration& applied) {
@@ -112,19 +171,19 @@ void ShardState::ReplaySwitch(const pb::StreamGeneration& applied) {
   if (entry && entry->revision.generation == applied.generation()) {
     entry->revision.previous_histories.clear();
   }
-  pb::StreamRecord* record = unloaded_streams_.FindRecord(applied.stream_id());
-  if (record && record->generation() == applied.generation()) {
-    record->clear_previous_splices();
-    record->clear_other_histories();
-  }
+  unloaded_streams_.UpdateRecord(applied.stream_id(), [&](pb::StreamRecord& record) {
+    if (record.generation() != applied.generation()) return;
+    record.clear_previous_splices();
+    record.clear_other_histories();
+  });
 }
 
 void ShardState::ReplaySilence(const pb::SilenceRecord& silence) {
   if (StreamEntry* entry = FindStream(silence.stream_id())) SetSilenceStart(*entry, silence);
-  if (pb::StreamRecord* record = unloaded_streams_.FindRecord(silence.stream_id())) {
-    record->clear_silence_start_us();
-    if (silence.has_silence_start_us()) record->set_silence_start_us(silence.silence_start_us());
-  }
+  unloaded_streams_.UpdateRecord(silence.stream_id(), [&](pb::StreamRecord& record) {
+    record.clear_silence_start_us();
+    if (silence.has_silence_start_us()) record.set_silence_start_us(silence.silence_start_us());
+  });
 }
 
 std::shared_ptr<const PlacedTitle> ShardState::FindTitle(const pb::StreamRecord& record) const {
@@ -150,7 +209,7 @@ void ShardState::ReplayStream(const pb::StreamRecord& record, LedgerTime now, bo
   StreamEntry* entry = FindStream(id);
   if (is_deferred && !entry && !is_ended) return unloaded_streams_.PutRecord(record);
   std::shared_ptr<const PlacedTitle> title = is_ended ? nullptr : FindTitle(record);
-  unloaded_streams_.TakeRecord(id);
+  unloaded_streams_.EraseRecord(id);
   if (!title) {
     if (is_ended) {
       takedowns_.RecordEnd(id, record.cause(), now);
@@ -170,27 +229,18 @@ void ShardState::ReplayStream(const pb::StreamRecord& record, LedgerTime now, bo
   if (!entry) entry = &AddStream(id, record.viewer(), record.quota_key());
   if (!is_known) planner_.RestoreStream(id, std::move(title), record.reservation(), now);
   SetSilenceStart(*entry, record);
-  SetRevision(id, {.generation = record.generation(),
-                   .min_token_generation = record.min_token_generation(),
-                   .playback_index = record.playback_index(),
-                   .call_sequence = record.call_sequence(),
-                   .cause = record.cause(),
-                   .prober_key = record.prober_key(),
-                   .parked_relay = record.has_parked_relay()
-                                       ? std::optional<NodeIndex>(record.parked_relay())
-                                       : std::nullopt,
-                   .previous_histories = ReadPreviousHistories(record)});
+  SetRevision(id, ReadRevision(record));
 }
 
 StreamEntry& ShardState::AddStream(StreamId id, std::string viewer, uint64_t quota_key) {
-  const auto [position, is_new] = streams_.try_emplace(id, std::make_unique<StreamEntry>());
-  WL_CHECK(is_new);
-  StreamEntry& entry = *position->second;
-  entry.id = id;
-  entry.viewer = std::move(viewer);
-  entry.quota_key = quota_key;
+  return InsertEntry(MakeEntry(id, std::move(viewer), quota_key));
+}
+
+StreamEntry& ShardState::InsertEntry(std::unique_ptr<StreamEntry> new_entry) {
+  StreamEntry& entry = *new_entry;
+  WL_CHECK(streams_.try_emplace(entry.id, std::move(new_entry)).second);
   ++state_counts_[entry.state];
-  if (quota_key != 0) ++quota_counts_[quota_key];
+  if (entry.quota_key != 0) ++quota_counts_[entry.quota_key];
   return entry;
 }
 

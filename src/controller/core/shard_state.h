@@ -139,6 +139,7 @@ class ShardState {
   const auto& operator_settings() const { return operator_settings_; }
 
  private:
+  StreamEntry& InsertEntry(std::unique_ptr<StreamEntry> new_entry);
   void UpdateFallbackRegions();
   void ApplyCap(const pb::OperatorRecord& command, LedgerTime now);
   void ReplayNode(const pb::NodeRecord& record, LedgerTime now);
@@ -149,6 +150,7 @@ class ShardState {
   std::shared_ptr<const PlacedTitle> FindTitle(const pb::StreamRecord& record) const;
 
   const TitleRegistry& titles_;
+  const size_t restore_thread_count_;
   Planner planner_;
   const NetworkLayout layout_;
   NodeTable nodes_{planner_, layout_};

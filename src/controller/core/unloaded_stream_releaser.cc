@@ -5,7 +5,11 @@ namespace wavelength {
 UnloadedStreamReleaser::UnloadedStreamReleaser(LeaderContext& context, LogWriter& log,
                                                NodeSessions& sessions)
     : context_(context), log_(log), sessions_(sessions) {
-  for (const auto& [id, record] : context.state.unloaded_streams().records()) EndStream(record);
+  pb::StreamRecord record;
+  for (const auto& [id, entry] : context.state.unloaded_streams().entries()) {
+    entry.ParseRecord(record);
+    EndStream(record);
+  }
   RunTimers();
 }
 
@@ -31,11 +35,11 @@ void UnloadedStreamReleaser::EndStream(const pb::StreamRecord& record) {
     }
   }
   context_.state.takedowns().RecordEnd(id, stream.cause(), context_.ledger_time());
-  log_.Append(std::move(end), [this, id] { context_.state.unloaded_streams().TakeRecord(id); });
+  log_.Append(std::move(end), [this, id] { context_.state.unloaded_streams().EraseRecord(id); });
 }
 
 void UnloadedStreamReleaser::RunTimers() {
-  const bool are_ends_durable = context_.state.unloaded_streams().records().empty();
+  const bool are_ends_durable = context_.state.unloaded_streams().entries().empty();
   std::erase_if(work_by_relay_, [&](const auto& entry) {
     return context_.nodes[entry.first].reachability == NodeAvailability::kDown;
   });

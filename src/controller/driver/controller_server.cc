@@ -12,6 +12,9 @@
 namespace wavelength {
 namespace {
 
+// More threads would wait for each other at the origins' load series.
+constexpr unsigned kMaxRestoreThreadCount = 12;
+
 // What a controller reads from files before it starts.
 struct ControllerInputs {
   NodeCredentials credentials;
@@ -145,7 +148,9 @@ class RunningController final : public ControllerServer {
             .other_shards_relays = std::move(other_shards_relays),
             .audit_archive_size = config_.audit.max_size,
             .seed = std::random_device()(),
-            .has_ledger_worker = true};
+            .has_ledger_worker = true,
+            .restore_thread_count =
+                std::clamp(std::thread::hardware_concurrency(), 1U, kMaxRestoreThreadCount)};
   }
 
   AuditRecorderOptions MakeRecorderOptions() {

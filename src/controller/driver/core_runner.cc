@@ -23,7 +23,6 @@ constexpr size_t kMaxUnsentPlanCount = 256;
 constexpr Duration kFirstReplayWarningDelay = 2s;
 constexpr Duration kReplayWarningInterval = 10s;
 constexpr Duration kMinLoggedReplayTime = 1s;
-constexpr int kMaxVerifiedPageCount = 3;  // At a time, each on a thread of its own.
 // A turn and an append that both take this long make the standby take over.
 constexpr Duration kMinLoggedLeaderDelay = 300ms;
 constexpr std::string_view kOverloadMessage = "the controller is overloaded";
@@ -242,30 +241,14 @@ Task<> CoreRunner::RunRead(uint64_t sequence) {
   // Nor does it send a command without the store's identity.
   while (!titles_.CheckReady() || !fence_.GetIdentity()) co_await SleepFor(kMaxFlushInterval);
   Result<LogPage> page = co_await log_.ReadForReplay(sequence);
-  if (page && page->has_more && verified_page_count_ < kMaxVerifiedPageCount) {
-    ++verified_page_count_;
-    SpawnTask(log_loop_.executor(), VerifyTitles(*page));
-  }
   PushStoreResult([this, page = std::move(page)] {
-    core_.HandleReadResult(page, ReadClock());
+    const Instant start_time = ReadClock();
+    core_.HandleReadResult(page, start_time);
+    if (const Duration duration = ReadClock() - start_time; duration >= kMinLoggedReplayTime) {
+      spdlog::info("Restoring the log's streams took {:.1f} s", ToSeconds(duration));
+    }
     UpdateReplayStatus();
   });
-}
-
-// A title's first use takes about 100 us, and the core needs all titles at the end of a long
-// replay.
-Task<> CoreRunner::VerifyTitles(LogPage page) {
-  const std::function<void()> find_titles = [&] {
-    for (const auto& batch : page.batches) {
-      for (const pb::LogRecord& record : batch->records()) {
-        const pb::Reservation& reservation = record.stream().reservation();
-        if (reservation.has_path())
-          titles_.registry().FindByVersion(reservation.request().title_version());
-      }
-    }
-  };
-  co_await RunInBackground(find_titles);
-  --verified_page_count_;
 }
 
 void CoreRunner::UpdateReplayStatus() {

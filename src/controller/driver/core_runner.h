@@ -76,7 +76,6 @@ class CoreRunner final : ControllerEffects {
   void DeliverOutput(const TurnOutput& output);
   Task<> RunAppend(std::shared_ptr<const pb::LogBatch> batch);
   Task<> RunRead(uint64_t sequence);
-  Task<> VerifyTitles(LogPage page);
   void UpdateReplayStatus();
   void PushStoreResult(std::function<void()> handler);
 
@@ -112,7 +111,6 @@ class CoreRunner final : ControllerEffects {
   PlanEncoder plan_encoder_;
   pb::NodeCommand command_;  // Scratch space.
 
-  int verified_page_count_ = 0;      // Running VerifyTitles tasks. Used only by log_loop_.
   EventLoop log_loop_{"log"};        // Runs the requests to the store.
   EventLoop output_loop_{"output"};  // Completes and delivers output_.
   std::jthread core_thread_;

@@ -43,7 +43,7 @@ void ReportHandler::HandleReport(NodeIndex relay, const pb::StreamReport& report
   if (entry && report.kind() == pb::REPORT_DISCONNECTED) HandleReplacedConnection(*entry, report);
   if (entry && entry->revision.parked_relay == relay) return HandleParkedReport(*entry, report);
   if (!entry || entry->relay != relay) {
-    if (context_.state.unloaded_streams().FindRecord(id)) return;  // Its end is not durable yet.
+    if (context_.state.unloaded_streams().Contains(id)) return;  // Its end is not durable yet.
     if (report.generation() != 0) sessions_.SendRelease(relay, id, report.generation());
     return;
   }

@@ -76,9 +76,19 @@ Status AuditArchive::Append(const pb::LogBatch& batch) {
     AuditSegment& segment = *std::prev(next)->second;
     const AuditSegment::Summary summary = segment.summary();
     if (batch.sequence() < summary.end_sequence) {
-      WL_ASSIGN_OR_RETURN(const pb::LogBatch archived,
-                          segment.FindBatch(batch.sequence(), table_cache_));
-      if (HaveSameHeader(batch, archived)) return {};
+      // A log leaves its history only with a new leader, so a replay decodes few archived batches.
+      bool is_match = std::exchange(last_match_, std::nullopt) ==
+                          std::pair(batch.sequence() - 1, batch.epoch()) &&
+                      batch.sequence() + 1 < summary.end_sequence;
+      if (!is_match) {
+        WL_ASSIGN_OR_RETURN(const pb::LogBatch archived,
+                            segment.FindBatch(batch.sequence(), table_cache_));
+        is_match = HaveSameHeader(batch, archived);
+      }
+      if (is_match) {
+        last_match_ = {batch.sequence(), batch.epoch()};
+        return {};
+      }
       WL_RETURN_IF_ERROR(StartNewHistory(Duration(batch.unix_time_us())));
       return Append(batch);
     }

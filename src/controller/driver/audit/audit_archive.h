@@ -59,6 +59,8 @@ class AuditArchive {
   const AuditConfig config_;
   std::string log_id_;
   bool is_log_id_saved_ = true;
+  // The sequence and the epoch of the last batch that Append has found in the archive.
+  std::optional<std::pair<uint64_t, uint64_t>> last_match_;
   uint64_t next_upgrade_sequence_ = 0;
   std::map<uint64_t, Instant> compaction_times_;  // Of recent attempts, by begin_sequence.
   mutable CompactTableCache table_cache_;
