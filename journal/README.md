@@ -152,6 +152,7 @@ so [the manual](../README.md#documentation) holds where they differ. [`bugs/`](b
 | [The gRPC client, and newer versions of etcd](etcd-client.md) | In use |
 | [Store members defragment in turn](defragmentation-in-turn.md) | In use |
 | [Indexing the audit archive](audit-archive.md) | In use |
+| [Compacting the audit archive](audit-compaction.md) | In use |
 | [Audit records on two disks](audit-durability.md) | In use |
 | [Credentials of each role](role-credentials.md) | In use |
 | [A report of a night](play-report.md) | In use |

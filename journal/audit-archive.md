@@ -46,3 +46,5 @@ The aim is a quarter of about 650. We measured the archive of 132,000 plays in 1
 
 Schedules, IDs and keys are nearly random, so compression alone cannot reach the aim, and was not built. The archive would also have to omit the snapshots and the schedules, but
 `GET /v1/log` is documented to return the batches with their exact schedules, which the checker needs. `status` now warns when the size limit shortens the retention.
+
+That conclusion was wrong: see [Compacting the audit archive](audit-compaction.md).

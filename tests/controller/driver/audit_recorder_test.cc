@@ -146,6 +146,27 @@ TEST_F(AuditRecorderTest, StandbyIsIncompleteUntilItHasFetchedThePeersBatches) {
   EXPECT_TRUE(WaitUntil([&] { return recorder.CheckComplete(/*is_leader=*/false).has_value(); }));
 }
 
+TEST_F(AuditRecorderTest, FetchKeepsBatchesThatFitTheSizeLimitOnlyWhenCompact) {
+  constexpr uint64_t kLastSequence = 150;  // Three times the limit while they are plain.
+  const auto make_batch = [this](uint64_t sequence) {
+    const std::shared_ptr<pb::LogBatch> batch = MakeBatch(sequence);
+    batch->clear_snapshot_start_sequence();
+    batch->set_leader(std::string(5000, 'a'));
+    return batch;
+  };
+  AuditLog log = MakeLog();
+  log.read_batches = [&](SequenceRange range) -> Result<LogPage> {
+    if (range.begin > kLastSequence) return LogPage();
+    return LogPage{.batches = {make_batch(range.begin)}, .has_more = true};
+  };
+  AuditRecorder recorder(
+      {.directory = GetDirectory(0), .config = {.max_size = 256_KiB}, .log = log}, metrics_[0]);
+  recorder.AddBatch(make_batch(kLastSequence));
+  ASSERT_TRUE(WaitUntil([&] { return recorder.CheckComplete(/*is_leader=*/false).has_value(); }));
+  EXPECT_EQ(recorder.GetState().first_retained_sequence, 1);
+  EXPECT_EQ(ReadArchive(recorder).batches.size(), kLastSequence);
+}
+
 // A snapshot omits the stop, which must refuse delayed plays for kVanishTimeout.
 TEST_F(AuditRecorderTest, ReplayStartsAtASnapshotOnlyAfterEarlierNumberedStopsExpire) {
   constexpr Duration kRemainingTime = 2s;

@@ -410,6 +410,17 @@ TEST_F(CompactArchiveTest, CompactionOfAReplacedLogIsDiscarded) {
   EXPECT_EQ(ListSequences(OpenArchive()), ExpandRange({1, 5}));
 }
 
+TEST_F(CompactArchiveTest, RetentionToleratesThePlainSegmentsOfAFetch) {
+  AuditArchive archive = OpenArchive();
+  for (uint64_t sequence = 1; !archive.ExceedsMaxSize(); ++sequence) {
+    AppendBatches(archive, {sequence, sequence + 1});
+  }
+  archive.EnforceRetention(kLogStartTime, 0s, /*awaits_compaction=*/true).value();
+  EXPECT_EQ(archive.GetFirstRetainedSequence(), 1);
+  archive.EnforceRetention(kLogStartTime, 0s).value();
+  EXPECT_GT(archive.GetFirstRetainedSequence(), 1);
+}
+
 TEST_F(CompactArchiveTest, RetentionCountsAndDeletesCompactFiles) {
   AuditArchive archive = OpenArchive();
   AppendBatches(archive, {1, 500});

@@ -113,7 +113,12 @@ Status AuditArchive::Sync() {
   return SyncPath(directory_.parent_path());
 }
 
-Status AuditArchive::EnforceRetention(Duration unix_time, Duration ledger_time) {
+Status AuditArchive::EnforceRetention(Duration unix_time, Duration ledger_time,
+                                      bool awaits_compaction) {
+  // The open segment of the log's end, that of a fetch, and the one that is being compacted.
+  constexpr int kMaxPlainSegmentCount = 3;
+  const Bytes max_size =
+      config_.max_size + GetMaxSegmentSize() * (awaits_compaction ? kMaxPlainSegmentCount : 0);
   const uint64_t former_first_sequence = first_retained_sequence_;
   Bytes size;
   // A segment is older than every later one, even if its own time is unknown or in the future.
@@ -130,7 +135,7 @@ Status AuditArchive::EnforceRetention(Duration unix_time, Duration ledger_time) 
   while (segments_.size() > 1) {
     const AuditSegment::Summary oldest = segments_.begin()->second->summary();
     const bool is_expired = oldest.end_sequence <= std::min(unix_expiry_end, ledger_expiry_end);
-    if (size <= config_.max_size && !is_expired) break;
+    if (size <= max_size && !is_expired) break;
     size -= oldest.GetTotalSize();
     first_retained_sequence_ = std::max(GetFirstRetainedSequence(), oldest.end_sequence);
     segments_.begin()->second->RemoveFiles();
@@ -179,12 +184,8 @@ Status AuditArchive::FinishCompaction(const AuditSegment& segment,
 std::optional<Duration> AuditArchive::FindShortenedRetention(Duration unix_time) const {
   const std::lock_guard lock(mutex_);
   if (GetFirstRetainedSequence() == 1 || segments_.empty()) return std::nullopt;
-  Bytes size;
-  for (const auto& segment : std::views::values(segments_)) {
-    size += segment->summary().GetTotalSize();
-  }
   // A deletion frees one segment, which can exceed its limit by its last batch.
-  const bool is_full = size + GetMaxSegmentSize() * 2 > config_.max_size;
+  const bool is_full = SumSegmentSizes() + GetMaxSegmentSize() * 2 > config_.max_size;
   const Duration age = unix_time - segments_.begin()->second->summary().min_time;
   return is_full && age < config_.retention ? std::optional(age) : std::nullopt;
 }
@@ -214,6 +215,19 @@ Status AuditArchive::VisitBatches(const BatchQuery& query, const BatchVisitor& v
     if (!*continues) break;
   }
   return {};
+}
+
+bool AuditArchive::ExceedsMaxSize() const {
+  const std::lock_guard lock(mutex_);
+  return SumSegmentSizes() > config_.max_size;
+}
+
+Bytes AuditArchive::SumSegmentSizes() const {
+  Bytes size;
+  for (const auto& segment : std::views::values(segments_)) {
+    size += segment->summary().GetTotalSize();
+  }
+  return size;
 }
 
 Bytes AuditArchive::GetMaxSegmentSize() const {

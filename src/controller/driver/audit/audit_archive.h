@@ -26,7 +26,9 @@ class AuditArchive {
   Status Sync();
   // Deletes the oldest segments while a limit of the configuration is exceeded. Either clock can
   // jump, so a segment must be past the retention by both the wall clock and the log's ledger time.
-  Status EnforceRetention(Duration unix_time, Duration ledger_time);
+  // If `awaits_compaction`, the size may exceed its limit by the plain segments of a fetch.
+  Status EnforceRetention(Duration unix_time, Duration ledger_time, bool awaits_compaction = false);
+  bool ExceedsMaxSize() const;
   // Records that a retention elsewhere has deleted the batches before `sequence`, which this lacks.
   Status SetFirstRetainedSequence(uint64_t sequence);
   // Rebuilds the next index of format version 1, if there is one.
@@ -49,6 +51,7 @@ class AuditArchive {
   Status VisitBatches(const BatchQuery& query, const BatchVisitor& visit) const;
 
  private:
+  Bytes SumSegmentSizes() const;  // Requires the mutex.
   Bytes GetMaxSegmentSize() const;
   bool IsFull(const AuditSegment::Summary& summary) const;
   Status StartNewHistory(Duration unix_time);

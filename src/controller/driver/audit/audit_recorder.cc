@@ -158,14 +158,14 @@ void AuditRecorder::Run(const std::stop_token& stop) {
       if (has_advanced) StartFetch();
       is_fetch_advancing_ = has_advanced && result.has_peer_reply && unfetched_batch_count_ > 0;
     }
-    if (IsReady(pending_compaction_)) AdvanceCompaction();
+    if (IsReady(pending_compaction_)) StartFetch();  // It may have waited for the compaction.
     if (ReadClock() < next_maintenance_time || state_.end_sequence == 0) continue;
     next_maintenance_time = ReadClock() + kMaintenanceInterval;
     CheckStatus(archive_.UpgradeNextIndex());
-    CheckStatus(archive_.EnforceRetention(ReadUnixTime(), ledger_time_));
     StartFetch();
+    const bool awaits_compaction = pending_compaction_.valid() || unfetched_batch_count_ > 0;
+    CheckStatus(archive_.EnforceRetention(ReadUnixTime(), ledger_time_, awaits_compaction));
     StartTrim();
-    AdvanceCompaction();
   }
 }
 
@@ -198,8 +198,8 @@ void AuditRecorder::WaitForLogId(const std::stop_token& stop) {
 
 void AuditRecorder::RecordQueuedBatches(const std::stop_token& stop) {
   std::unique_lock lock(mutex_);
-  state_changed_.wait_for(lock, stop,
-                          pending_fetch_.valid() ? kFetchPollInterval : kMaintenanceInterval,
+  const bool has_pending_work = pending_fetch_.valid() || pending_compaction_.valid();
+  state_changed_.wait_for(lock, stop, has_pending_work ? kFetchPollInterval : kMaintenanceInterval,
                           [&] { return !queue_.empty(); });
   auto batches = std::exchange(queue_, {});
   const uint64_t end_sequence = added_end_sequence_;
@@ -279,7 +279,9 @@ void AuditRecorder::StartFetch() {
   }
   unfetched_batch_count_ = static_cast<int64_t>(missing_count - lost_count);
   missing_gauge_.Set(static_cast<double>(missing_count));
-  if (pending_fetch_.valid()) return;
+  AdvanceCompaction();
+  // Fetched batches are plain at first. Their size must not make the retention delete any.
+  if (pending_fetch_.valid() || (pending_compaction_.valid() && archive_.ExceedsMaxSize())) return;
   if (const Instant now = ReadClock(); now >= next_lost_gap_fetch_time_) {
     next_lost_gap_fetch_time_ = now + kLostGapFetchInterval;
   } else {

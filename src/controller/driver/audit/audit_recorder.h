@@ -72,7 +72,7 @@ class AuditRecorder {
   // Returns true if the result has batches and all were archived.
   bool HandleFetchResult(const FetchResult& result);
   // Both run in the background, so that an unreachable node does not delay recording.
-  void StartFetch();
+  void StartFetch();  // Also advances the compaction.
   void StartTrim();
   // Finishes the compaction in the background if it is ready, and starts the next.
   void AdvanceCompaction();
