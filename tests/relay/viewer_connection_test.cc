@@ -90,7 +90,10 @@ TEST_F(ViewerConnectionTest, EndsTheBodyOnceAndBeforeItsAcknowledgement) {
 }
 
 TEST_F(ViewerConnectionTest, TheLastChunkSharesASegmentWithTheLastBytes) {
-  const auto count_segments = [&] { return ReadTcpStatistics(viewer_.descriptor()).segment_count; };
+  const auto count_segments = [&] {
+    return ReadTcpStatistics(viewer_.descriptor()).segment_count -
+           ReadTcpStatistics(connection_->descriptor()).retransmitted_segment_count;
+  };
   const auto segment_count = count_segments();
   WriteBody("media", /*is_last=*/true);
   EXPECT_EQ(ReadUntilAcknowledged(), "5\r\nmedia\r\n0\r\n\r\n");

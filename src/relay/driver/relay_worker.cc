@@ -118,6 +118,7 @@ void RelayWorker::SendRead(const std::string& origin, const RangeRead& read) {
   const size_t index = GetOriginIndex(origin);
   Origin& entry = origins_[index];
   entry.connection.QueueRequest(read, ingress_pacer_.GetRate());
+  MarkOriginActive(entry);
   if (!entry.connection.is_connected() && !std::exchange(entry.is_connecting, true)) {
     SpawnTask(node_.link().executor(), ConnectOrigin(index, origin));
   }
@@ -131,7 +132,7 @@ void RelayWorker::CloseOrigin(const std::string& origin) {
 
 void RelayWorker::HandleSocketEvents(uint64_t tag, uint32_t events, Instant now) {
   if (tag < kFirstOriginTag) return HandleViewerEvents(tag, events, now);
-  HandleOriginEvents(origins_[tag - kFirstOriginTag].connection, events, now);
+  HandleOriginEvents(origins_[tag - kFirstOriginTag], events, now);
 }
 
 Instant RelayWorker::Flush(Instant now) {
@@ -140,21 +141,17 @@ Instant RelayWorker::Flush(Instant now) {
     polled_viewers_.erase(viewer);
     HandleViewerEvents(viewer, EPOLLOUT, now);
   }
-  for (Origin& origin : origins_) {
-    if (origin.connection.poll_time() <= now) HandleOriginEvents(origin.connection, EPOLLIN, now);
+  // By index, because the core can activate further origins.
+  for (size_t index = 0; index < active_origins_.size(); ++index) {
+    Origin& origin = *active_origins_[index];
+    if (origin.connection.poll_time() <= now) HandleOriginEvents(origin, EPOLLIN, now);
   }
   Instant flush_time = core_.Flush(now);
   while (idle_deadlines_.GetEarliestDeadline() <= now) {
     HandleIdleViewerEvents(idle_deadlines_.Pop(), EPOLLIN);
   }
-  flush_time = std::min(
-      {flush_time, window_polls_.GetEarliestDeadline(), idle_deadlines_.GetEarliestDeadline()});
-  for (Origin& origin : origins_) {
-    flush_time = std::min(flush_time, origin.connection.poll_time());
-    if (origin.connection.SendRequests()) continue;
-    core_.HandleOriginFailure(origin.connection.origin(), now);
-    flush_time = now;
-  }
+  flush_time = std::min({flush_time, FlushOrigins(now), window_polls_.GetEarliestDeadline(),
+                         idle_deadlines_.GetEarliestDeadline()});
   SendReports();
   const std::lock_guard lock(status_mutex_);
   status_ = {core_.counters(), static_cast<int64_t>(core_.stream_count()),
@@ -190,8 +187,31 @@ void RelayWorker::ReturnConnection(ViewerConnectionId viewer, Instant now) {
   node_.ResumeConnection(std::move(socket), std::move(unsent_output));
 }
 
-void RelayWorker::HandleOriginEvents(OriginConnection& connection, uint32_t events, Instant now) {
+void RelayWorker::MarkOriginActive(Origin& origin) {
+  if (!std::exchange(origin.is_active, true)) active_origins_.push_back(&origin);
+}
+
+Instant RelayWorker::FlushOrigins(Instant now) {
+  Instant flush_time = Instant::max();
+  for (size_t index = 0; index < active_origins_.size(); ++index) {
+    OriginConnection& connection = active_origins_[index]->connection;
+    flush_time = std::min(flush_time, connection.poll_time());
+    if (connection.SendRequests()) continue;
+    core_.HandleOriginFailure(connection.origin(), now);
+    return now;
+  }
+  // An event of its socket, or its connection, activates an origin with unsent requests again.
+  std::erase_if(active_origins_, [](Origin* origin) {
+    origin->is_active = origin->connection.poll_time() != Instant::max();
+    return !origin->is_active;
+  });
+  return flush_time;
+}
+
+void RelayWorker::HandleOriginEvents(Origin& origin, uint32_t events, Instant now) {
+  OriginConnection& connection = origin.connection;
   if (!connection.is_connected()) return;
+  MarkOriginActive(origin);
   const bool has_failed = (events & EPOLLIN) != 0 && !connection.ReceiveReplies(now);
   if (has_failed || (events & kSocketClosedEvents) != 0) {
     core_.HandleOriginFailure(connection.origin(), now);
@@ -218,6 +238,7 @@ void RelayWorker::HandleOriginConnect(size_t index, Result<StreamSocket>& socket
   const std::string& name = origin.connection.origin();
   if (status) {
     core_.HandleOriginConnection(name, socket->GetMinRoundTrip());
+    MarkOriginActive(origin);
     return origin.connection.AttachSocket(std::move(*socket));
   }
   spdlog::debug("cannot connect to origin {}: {}", name, status.error().message);

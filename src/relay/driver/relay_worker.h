@@ -51,6 +51,7 @@ class RelayWorker final : RelayEffects, WorkerThread::Handler {
 
     OriginConnection connection;
     bool is_connecting = false;
+    bool is_active = false;  // Whether it is in active_origins_.
   };
 
   // RelayEffects.
@@ -75,7 +76,10 @@ class RelayWorker final : RelayEffects, WorkerThread::Handler {
   // Does nothing unless `viewer` is in idle_viewers_.
   void HandleIdleViewerEvents(ViewerConnectionId viewer, uint32_t events);
   void ScheduleWindowPoll(ViewerConnectionId viewer, const ViewerConnection& connection);
-  void HandleOriginEvents(OriginConnection& connection, uint32_t events, Instant now);
+  void HandleOriginEvents(Origin& origin, uint32_t events, Instant now);
+  void MarkOriginActive(Origin& origin);
+  // Sends the queued requests, and returns when Flush must next run for the origins.
+  Instant FlushOrigins(Instant now);
   size_t GetOriginIndex(const std::string& name);
   // Runs on the controller link's thread.
   Task<> ConnectOrigin(size_t index, std::string name);
@@ -95,6 +99,7 @@ class RelayWorker final : RelayEffects, WorkerThread::Handler {
   std::unordered_set<ViewerConnectionId> polled_viewers_;  // Those in window_polls_.
   ViewerConnectionId last_viewer_id_ = 0;
   std::deque<Origin> origins_;
+  std::vector<Origin*> active_origins_;  // Those that may have unsent requests or a poll time.
   std::unordered_map<std::string, size_t> origin_indexes_;
   std::vector<pb::StreamReport> reports_;
   mutable std::mutex status_mutex_;
