@@ -88,6 +88,33 @@ TEST_P(AdmissionTest, AsksForAProbeBeforeUsingUnmeasuredCapacity) {
   EXPECT_FALSE(network.planner.FitsMeasuredCapacity(network.last_id, network.now));
 }
 
+TEST_P(AdmissionTest, BackupStaysValidWhileOnlyAnotherFailureLacksItsSpare) {
+  TestNetwork network({.admission = MakeConfig()});
+  // Origin 2 is the backup of 20 streams of origin 0, and of one stream of origin 1.
+  const auto play_from = [&](NodeIndex origin) {
+    network.titles[origin] = std::make_shared<PlacedTitle>(
+        PlacedTitle{network.titles[0]->title, {network.nodes[origin].name, "origin-2"}});
+    // A node above max_cpu_load takes backups, but no streams.
+    network.planner.CloseLink({2}, network.now, ClosureReason::kCpuLoad);
+    network.PlayTitle(origin, network.MakeRequest());
+    EXPECT_EQ(network.planner.SummarizeStream(network.last_id).path->backup_origin, 2);
+    return network.last_id;
+  };
+  StreamId crowded_id = 0;
+  for (int i = 0; i < 20; ++i) crowded_id = play_from(0);
+  const StreamId lone_id = play_from(1);
+  const auto set_measured = [&](Rate rate) {
+    network.nodes[2].egress.measured = rate;
+    network.planner.SetNode(2, network.nodes[2], network.now);
+  };
+
+  set_measured(network.planner.GetDemand({2}, network.now) / 2);
+  EXPECT_FALSE(network.planner.FitsMeasuredCapacity(crowded_id, network.now));
+  EXPECT_TRUE(network.planner.FitsMeasuredCapacity(lone_id, network.now));
+  set_measured(100_kbps);
+  EXPECT_FALSE(network.planner.FitsMeasuredCapacity(lone_id, network.now));
+}
+
 TEST_P(AdmissionTest, FreesCapacityOnlyWhenItsHoldIsReleased) {
   TestNetwork network({.admission = MakeConfig(), .relay_count = 1, .relay_egress = 30_Mbps});
   while (!GetRefusalReason(network.PlayTitle(0, network.MakeRequest()))) {

@@ -241,11 +241,14 @@ bool Ledger::FitsMeasuredCapacity(const Reservation& reservation) {
   return std::ranges::all_of(ListClaims(reservation), [&](const Claim& claim) {
     LedgerResource& resource = *claim.resource;
     const LoadUnits capacity = resource.budget.GetAvailableRate() - resource.budget.held;
+    // As in the placement, a backup must fit only beside those for the same failure. A stricter
+    // test would abort the same plan again at each retry.
+    const SpareRule spare = claim.is_backup() ? SpareRule{false, claim.failed_node} : SpareRule();
     // A cache fill can wait long enough for seeks and resumes to overtake it.
     return (resource.budget.capacity_lost_at < reservation.planned_at &&
             resource.budget.withheld == 0 && !reservation.is_cache_fill()) ||
            resource.GetBounds().peak_demand <= capacity ||
-           resource.GetLoad().FitsWithSpare(capacity);
+           resource.GetLoad().FitsWithSpare(capacity, spare);
   });
 }
 
