@@ -126,6 +126,7 @@ so [the manual](../README.md#documentation) holds where they differ. [`bugs/`](b
 | [One definition of a problem, on the controller](operator-view.md) | In use |
 | [The leader during large events](leader-under-large-events.md) | In use |
 | [A late decision that causes more decisions](overload-amplification.md) | In use |
+| [Reconnection storms](reconnection-storms.md) | In use |
 
 ## Data path and clients
 

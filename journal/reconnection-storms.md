@@ -16,3 +16,69 @@ On 48 machines, 181,000 viewers fell to 110,000 and stayed there, although the p
 
 Nearly every attempt had its own TLS handshake, so 3,700 stalls cost about 11,000 handshakes. We had expected silence timeouts to dominate. The histories of the 48 machines show the same order of events: a stall,
 data within 0.05 to 0.8 s, a close, and then 3 to 25 s without video.
+
+## Changes in the client
+
+[The protocol page](../docs/set-top-protocol.md) has the rules. A failover's first attempt and its first hedge at a silent relay are as early as before.
+
+| Group | Change |
+|---|---|
+| Connection | A stalled viewer waits for its start lead on its connection. It locates only if the relay's clock leads by over 2.5 s, and then on that connection |
+| Hedges | No early hedge of a locate whose relay is evidently alive, and only two early handshakes. After 3 s, one handshake at a time, and 4 s for a relay's response. A locate continues the handshake of the question that preceded it |
+| Reports | Data ends the hedges of a question about a silence. A stall's report is deferrable, has no hedge, and is spread over 10 s |
+
+3,800 viewers play on the same 4 cores, and busy loops at nice -15 take them for 8 s. Each row is one run, on a host whose other programs ran at the lowest priority. The changed files were built with `-O1`.
+
+| Client | Playing about 4 s after the busy loops end | 10 s | 20 s |
+|---|---|---|---|
+| Before, two runs | 910; 785 | 1,106; 1,045 | 881; 1,025 |
+| Only the connection | 3,447 | 3,250 | 3,042 |
+| Only the hedges | 893 | 1,339 | 1,843 |
+| Only the reports | 871 | 1,668 | 2,475 |
+| **All, two runs** | 3,796; 2,994 | 3,810; 3,791 | 3,799; 3,783 |
+
+After 4 s of busy loops, the former client needed 8 s to recover, and the new one under 2 s. After 16 s, with 138 playing, the new one needed about 14 s, and plays were timely again after 34 s.
+
+### A stale position
+
+Four of the 8 relays are killed under those 3,800 viewers, so about 1,900 fail over.
+
+| Client | Longest failover | Failovers over 3 s | Stalls | All play again after |
+|---|---|---|---|---|
+| Before | 11.3 s | 1,002 | 1,265 | 13 s |
+| The changes above | 5.2 s | 817 | 1,140 | 9 s |
+| And the position as of the handshake's end | 5.7 s | 1,071 | 576 | 7 s |
+
+The first version was wrong for about ten viewers, which stalled up to once a second, long after their failovers. A locate stated the position at the start of its attempt, so after 4 s in a handshake queue the plan was 4 s behind the playout clock.
+The former reconnection at every stall had hidden that. A viewer that is ahead of its plan at a stall now locates.
+
+## Refusals that keep the nodes closed
+
+With the default `max_cpu_load`, nobody stalled on these cores, but the refused viewers' ten attempts each took the CPU time that ended streams freed. Each was planned and logged.
+A relay now forwards few plays while the leader refuses most, and its `Retry-After` grows. 65 s, one run in each cell; the demand exceeds 25,000 viewers.
+
+| Relay | 600 plays a second without TLS or delay: playing at the end | Cores of the relays' HTTP and call threads | 500 with TLS: playing at the end |
+|---|---|---|---|
+| Before | 4,114, with no admission in the last 35 s | 1.00 | 1,971, which is `min_streams_for_cpu_limit` |
+| The throttle | 7,142 | Under 0.73 | |
+| And the growing `Retry-After` | 7,023 | Under 0.41 | 3,026 |
+
+With 160 plays a second and TLS, the old relays held 3,300 to 3,700 viewers, and those with the throttle 3,000 to 3,200 in one run and 4,600 to 4,700 in another. The host's other load explains more than the build there.
+None of these runs had a stall. A refused viewer now gets its answer after up to 44 s instead of 35 s.
+
+## What stands in the way
+
+| Miss | Measurement |
+|---|---|
+| A mass failover on saturated cores misses P5 | 1,900 failovers took 5 s on 4 cores that the streams already mostly filled. Each needs a handshake of about 2.6 ms, which is 5 s of one core, and a plan |
+| A flood of TLS plays lowers the number that play by up to a third | At 500 a second, handshakes take 0.5 cores of the viewers and most of the relays' 0.7, before any refusal is possible |
+| With `max_cpu_load = 1`, a ramp still stalls viewers | It now recovers within 15 s and then overshoots again, at about 5,500 viewers |
+
+## Not built
+
+| Option | Why |
+|---|---|
+| Deferrable handshakes on threads with a low priority, which the CPU load would not count | It would recover part of that third. Any other busy program on a relay's host would then delay all plays |
+| A longer silence timeout while the backup relay is slow too | A sixth of the stalls had a timeout, and the extension would use P5's whole margin |
+| A `102 Processing` while a call waits for a live leader | It helps only after the handshake, where a locate now hedges late anyway. Plays would gain |
+| Resumption at relays; one certificate verification for each relay | A viewer rarely connects to one relay twice now. A cache in the load generator would save what real devices pay |
