@@ -125,6 +125,7 @@ so [the manual](../README.md#documentation) holds where they differ. [`bugs/`](b
 | [Upgrading from 0.1.1 under load](rolling-upgrade.md) | Replaced by [protocol-version](protocol-version.md) |
 | [One definition of a problem, on the controller](operator-view.md) | In use |
 | [The leader during large events](leader-under-large-events.md) | In use |
+| [The core thread during a group's failover](cheap-failovers.md) | In use |
 | [A late decision that causes more decisions](overload-amplification.md) | In use |
 | [Reconnection storms](reconnection-storms.md) | In use |
 
