@@ -61,6 +61,7 @@ so [the manual](../README.md#documentation) holds where they differ. [`bugs/`](b
 
 | Decision | Status |
 |---|---|
+| [Token buckets, handshakes and inflated proofs](buckets-and-handshakes.md) | In use |
 | [Capacity on hosts that lose CPU time](starved-hosts.md) | In use |
 | [Origins' disks as a resource](disks.md) | In use |
 | [Measuring capacity with the media itself](measuring-with-media.md) | In use |

@@ -107,3 +107,8 @@ scenario with one origin and two regions, three of them on `ideal`. Neither matr
 | The same, and the final padding budget | 0.1% | 2 of 38 | 0 of 6 | Three and two stalls in the `two_shards` cases on `regional`, whose limits were 2% above and equal to the link's usable rate |
 
 Undeclared uplinks also got false limits far above their demand in the `downlink` cases. None of these was traced further.
+
+## The long cases for 0.4.0
+
+On `5c2679c1`, the 27 cases of over a minute ran on `regional` under `profile`, five at a time on 32 cores with 1 to 5% of steal. None had a violation, and 22 met every target. `origin1_deep_drop` suspended 81 streams where 14 are allowed, and
+`origin1_deep_drop_90` 176 where 165 are. Two estimates erred by 7.8 and 9.6%, and in one case the quality had not returned after 64 s. These were not traced. Alone, on a later build, `origin1_deep_drop` suspended 20 where 18 are allowed.
