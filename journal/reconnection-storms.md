@@ -24,7 +24,7 @@ data within 0.05 to 0.8 s, a close, and then 3 to 25 s without video.
 | Group | Change |
 |---|---|
 | Connection | A stalled viewer waits for its start lead on its connection. It locates only if the relay's clock leads by over 2.5 s, and then on that connection |
-| Hedges | No early hedge of a locate whose relay is evidently alive, and only two early handshakes. After 3 s, one handshake at a time, and 4 s for a relay's response. A locate continues the handshake of the question that preceded it |
+| Hedges | No early hedge of a locate whose relay is evidently alive. After 3 s, one handshake at a time, and 4 s for a relay's response. A locate continues the handshake of the question that preceded it |
 | Reports | Data ends the hedges of a question about a silence. A stall's report is deferrable, has no hedge, and is spread over 10 s |
 
 3,800 viewers play on the same 4 cores, and busy loops at nice -15 take them for 8 s. Each row is one run, on a host whose other programs ran at the lowest priority. The changed files were built with `-O1`.
@@ -35,9 +35,12 @@ data within 0.05 to 0.8 s, a close, and then 3 to 25 s without video.
 | Only the connection | 3,447 | 3,250 | 3,042 |
 | Only the hedges | 893 | 1,339 | 1,843 |
 | Only the reports | 871 | 1,668 | 2,475 |
-| **All, two runs** | 3,796; 2,994 | 3,810; 3,791 | 3,799; 3,783 |
+| All, two runs | 3,796; 2,994 | 3,810; 3,791 | 3,799; 3,783 |
+| **All, without the limit below; two runs** | 3,793; 3,641 | 3,810; 3,810 | 3,799; 3,799 |
 
-After 4 s of busy loops, the former client needed 8 s to recover, and the new one under 2 s. After 16 s, with 138 playing, the new one needed about 14 s, and plays were timely again after 34 s.
+The first version of the hedges also began only two early handshakes. That broke P5 when a group of relays paused together, in seeds 1043 and 1079 of `--faults correlated`, and gained nothing measurable. It was removed.
+
+With that limit, and after 4 s of busy loops, the former client needed 8 s to recover, and the new one under 2 s. After 16 s, with 138 playing, the new one needed about 14 s, and plays were timely again after 34 s.
 
 ### A stale position
 
@@ -48,6 +51,7 @@ Four of the 8 relays are killed under those 3,800 viewers, so about 1,900 fail o
 | Before | 11.3 s | 1,002 | 1,265 | 13 s |
 | The changes above | 5.2 s | 817 | 1,140 | 9 s |
 | And the position as of the handshake's end | 5.7 s | 1,071 | 576 | 7 s |
+| **And without the limit of two early handshakes** | 5.2 s | 1,015 | 439 | 7 s |
 
 The first version was wrong for about ten viewers, which stalled up to once a second, long after their failovers. A locate stated the position at the start of its attempt, so after 4 s in a handshake queue the plan was 4 s behind the playout clock.
 The former reconnection at every stall had hidden that. A viewer that is ahead of its plan at a stall now locates.
@@ -73,6 +77,9 @@ None of these runs had a stall. A refused viewer now gets its answer after up to
 | A mass failover on saturated cores misses P5 | 1,900 failovers took 5 s on 4 cores that the streams already mostly filled. Each needs a handshake of about 2.6 ms, which is 5 s of one core, and a plan |
 | A flood of TLS plays lowers the number that play by up to a third | At 500 a second, handshakes take 0.5 cores of the viewers and most of the relays' 0.7, before any refusal is possible |
 | With `max_cpu_load = 1`, a ramp still stalls viewers | It now recovers within 15 s and then overshoots again, at about 5,500 viewers |
+
+No run on 32 cores or on separate machines is recorded here. Why no node closed before [the collapse of `five_shards.toml`](five-shards.md#on-32-cores) is not traced: on 4 cores, nodes always closed in time.
+The access path's six delay threads may saturate while the machine has idle cores.
 
 ## Not built
 

@@ -142,7 +142,7 @@ TEST_F(ClientRelayCallTest, AFailoverWaitsForTheQueueOfARelayThatItHasReached) {
   EXPECT_EQ(now - failure_time, 2 * (150ms + 1s));
 }
 
-TEST_F(ClientRelayCallTest, AFailoverBeginsOnlyTwoEarlyHandshakesAtBusyRelays) {
+TEST_F(ClientRelayCallTest, AFailoverReachesAControllerPromptlyIfPausedRelaysAcceptConnections) {
   StartRelayPlayback();
   has_reached_relay = false;
   core.HandleMediaFailure(MediaFailure::kConnectionLost, now);
@@ -152,7 +152,7 @@ TEST_F(ClientRelayCallTest, AFailoverBeginsOnlyTwoEarlyHandshakesAtBusyRelays) {
   EXPECT_EQ(now - failure_time, 150ms);
   connected_attempt_count = 2;
   AdvanceToNextCall();
-  EXPECT_EQ(now - failure_time, 2 * 150ms + 1s);
+  EXPECT_EQ(now - failure_time, 2 * 150ms);
 }
 
 TEST_F(ClientRelayCallTest, ACallPastTheFailoverBoundHasOneHandshakeAtATime) {

@@ -9,8 +9,6 @@ namespace {
 constexpr size_t kMaxPendingAttemptCount = 3;
 // Three relays and two controllers, so that a failover outlasts the failure of any four of them.
 constexpr size_t kMaxPendingFailoverAttemptCount = 5;
-// One may be at a paused relay, and the other then keeps the failover's bound.
-constexpr size_t kMaxEarlyHandshakeCount = 2;
 // A relay sheds a call that has waited this long in its queue, so an overloaded relay answers
 // before any hedge but the first of a call is due.
 constexpr Duration kMaxRelayQueueTime = 1s;
@@ -70,13 +68,13 @@ std::optional<CallAttempt> CallRetrier::TakeDueAttempt(Instant now, AttemptProgr
   return attempt;
 }
 
-// A relay that has accepted a connection is more often busy than paused, and then so is the next.
 bool CallRetrier::ShouldPostponeAttempt(Instant now, AttemptProgress progress) {
   if (std::exchange(is_next_hedge_early_, false) && is_next_attempt_hedge_ &&
-      (progress.has_reached_relay || progress.connected_count >= kMaxEarlyHandshakeCount)) {
+      progress.has_reached_relay) {
     return true;
   }
-  // No bound remains to be kept, so the call has one handshake at a time.
+  // A relay that has accepted a connection is more often busy than paused, and then so is the next.
+  // Once no bound remains to be kept, the call therefore has one handshake at a time.
   const bool needs_handshake = !retry_server_ || IsPending(*retry_server_);
   return needs_handshake && progress.connected_count > 0 && long_poll_duration_ == 0s &&
          now - start_time_ >= kMaxFailoverTime;
