@@ -31,7 +31,7 @@ Each row adds to those above it.
 | The `output` thread encodes plans and signs tokens. The store's requests have a thread of their own | 1.8 s | 817 | 0.40 |
 | Waiting calls are paced by their plans, not by their number. A failover does not wait for the record that ends its viewer's silence | 2.0 s | 972 | 0.43 |
 | The replanning scan reads one byte for each stream that needs nothing | 1.8, 1.7 s | 829, 820 | 0.40 |
-| Three plays run for four failovers. New backups yield to failovers. The queue forecast and the title registry use flat tables. Measured only together | 1.4 to 2.8 s in nine runs; median 1.8 s | 0 in all | Not run |
+| Three plays run for four failovers. New backups yield to failovers. The queue forecast and the title registry use flat tables. Measured only together | 1.4 to 2.8 s in nine runs; median 1.8 s | 0 in all | 0.40, 0.38, 0.49, beside 0.48, 0.48, 0.55 before |
 
 The pacing shows no gain in the model, whose appends take 4 ms and whose clients hedge once. It follows from reading the code: a failover of a relay that was down waited for an append, and then for a
 list that released 64 calls a turn, repeated attempts included. With turns of 80 ms and two attempts for each viewer, that gives the 390 a second that were seen. No run on separate machines has confirmed that cause.
