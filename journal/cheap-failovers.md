@@ -58,6 +58,7 @@ On an idle 32-core machine, after the first four changes, the whole scenario gav
 |---|---|---|
 | Streams at the start of the window | 851,000 | 1,000,000 |
 | Plays in the window | 8,760 a second at a p50 of 96 ms and a p99 of 552 ms; 6% shed and 2% refused | 10,000; p99 25 ms |
+| The slowest play within 3 s of a fault, with the third fault below | 3.1 s | 1.5 s |
 | `control_plane_two_million`, three shards | 1,823,000 streams; 13,100 plays a second at a p99 of 870 ms; 5,000 a second refused for `no_capacity` | 20,000 |
 
 Its best sampled seconds admitted 9,700 to 10,000 plays at a p99 of about 73 ms. The profile found three faults:
@@ -70,7 +71,7 @@ Its best sampled seconds admitted 9,700 to 10,000 plays at a p99 of about 73 ms.
 
 ## What stands in the way
 
-- **Cache lookups.** With windows, `FindUsableFill` took 18% of the thread, `MaintainWindows` 9% and `RepairPaths` 12%, which overlap. That was before the fast path for steady windows.
+- **Cache lookups.** With windows, `FindUsableFill` took 18% of the thread, `MaintainWindows` 9% and `RepairPaths` 12%, which overlap. With the fast path for steady windows, no function takes over 4.1% by itself. The thread then admitted 5,700 plays a second with 44% of a core, or about 77 µs each, on four saturated cores.
 - **Plays that do not fit.** A ramp from zero at 10,000 plays a second is refused for the egress of a few origins: three of them had most of the refusals on four cores. A refusal searches more than an admission.
 - **Measurement.** If the remaining relays prove their links only once a second (`LoseRelaysBesideSlowProofs`), ten relays take 3.4 to 4.5 s. Their load then exceeds the measured rate by its upper bounds, and each check is exact again.
 - **A full region.** With 18 relays lost, rasterizing takes 14% of the thread, and moves that find no room 8%. No other function takes over 4%.
