@@ -25,7 +25,12 @@ LedgerTime ComputePlannedTime(const PlannedStream& fill, Bytes offset) {
   if (!fill.window_schedule || offset <= start_offset) {
     return plan.clock_origin + start_clock + (offset - start_offset) / plan.fill_rate;
   }
-  return plan.clock_origin + FindLastTimeAtOffset(fill.window_schedule->head, offset - 1_B);
+  // Most calls concern a window that is catching up, so a search from the start reads few lines.
+  const PolylineView head = fill.window_schedule->head;
+  size_t count = 4;
+  while (count < head.size() && head[count - 1].offset < offset) count *= 4;
+  return plan.clock_origin +
+         FindLastTimeAtOffset(head.first(std::min(count, head.size())), offset - 1_B);
 }
 
 // Whether the head of `window` stays ahead of the send schedule once the window is steady.
@@ -147,8 +152,11 @@ bool IsInCohort(const PlannedStream& stream, const Reservation& reservation, Coh
 }
 
 bool IsFillComplete(const PlannedStream& fill, LedgerTime now) {
-  return fill.fill_progress ? fill.fill_progress->offset >= GetFillEndOffset(fill)
-                            : now >= ComputeArrivalTime(fill);
+  if (fill.fill_progress) return fill.fill_progress->offset >= GetFillEndOffset(fill);
+  // A window is steady within a step of its completion at the latest, and that needs no search.
+  return !(fill.window_schedule &&
+           now < ComputeSteadyTime(fill) - kStartTolerance - WindowBounds::kStepDuration) &&
+         now >= ComputeArrivalTime(fill);
 }
 
 Reservation DraftFillAtRate(const PlannedStream& fill, Rate rate, LedgerTime now) {

@@ -1,6 +1,7 @@
 #include "admission/placement/candidates.h"
 
 #include <algorithm>
+#include <boost/container/small_vector.hpp>
 
 #include "admission/cache/seek_copies.h"
 #include "admission/placement/capacity_check.h"
@@ -167,16 +168,22 @@ double NodeRanker::FindMinBackupShare(NodeIndex primary, const NodeList& origins
 // The relays whose cache can supply `draft`, by their free capacity at the peak: the viewers of a
 // premiere reach each demanding scene together.
 NodeList NodeRanker::AppendCachingRelays(const Reservation& draft, NodeList ranked) {
-  TopNodes best(kMaxRankedRelayCount);
+  boost::container::small_vector<std::pair<int64_t, NodeIndex>, kMaxComparedRelayCount> relays;
   for (const NodeIndex relay : cache_.ListRelaysWithCopy(stream_, draft, region_)) {
     if (!IsEligibleRelay(relay)) continue;
     LedgerResource& egress = ledger_.GetResource({relay, ResourceKind::kEgress});
-    const double score = -egress.FindOvercommitment() - SumClaimedLoad(egress);
-    if (best.AcceptsScore(score) && !FindClosure(egress.budget, rules_, ledger_.now()) &&
-        cache_.FindUsableFill(stream_, draft, relay) != nullptr)
-      best.Add(relay, score);
+    const int64_t excess = int64_t{egress.FindOvercommitment()} + SumClaimedLoad(egress);
+    if (!FindClosure(egress.budget, rules_, ledger_.now())) relays.emplace_back(excess, relay);
   }
-  return best.AppendTo(std::move(ranked));
+  // The test of a copy costs most, so it follows the sort.
+  std::ranges::sort(relays);
+  size_t usable_count = 0;
+  for (const auto& [excess, relay] : relays) {
+    if (cache_.FindUsableFill(stream_, draft, relay) == nullptr) continue;
+    if (std::ranges::count(ranked, relay) == 0) ranked.push_back(relay);
+    if (++usable_count == kMaxRankedRelayCount) break;
+  }
+  return ranked;
 }
 
 bool NodeRanker::IsClosed(NodeIndex relay) {
