@@ -44,6 +44,7 @@ so [the manual](../README.md#documentation) holds where they differ. [`bugs/`](b
 | [A fairer baseline than `peak`](baseline-policies.md) | In use |
 | [Window memory](window-memory.md) | In use |
 | [When copies open, and which yield](early-copies.md) | In use |
+| [The cost of planning with windows](window-planning-cost.md) | In use |
 | [Why five shards were worse than one](five-shards.md) | In use |
 
 ## Starts and seeks

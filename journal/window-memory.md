@@ -48,7 +48,6 @@ The last case also ran on real processes with a relay kill: 52 failovers, and no
 
 ## Open
 
-- `CacheOccupancy::ComputePeakSize` copies and extends a relay's sums for each candidate. That was 15% of a short profile of the evening, in a build at `-O1`.
 - If the ledger time omits an outage of over 16 s, the windows from before it reach their peaks earlier than reserved.
 - The head of a window now stays near its least offset, where it used to run minutes ahead in quiet scenes. A late fill therefore affects its readers sooner.
 - A stream that finds neither a second copy nor origin spare has no backup, and makes no claim on the origin.
