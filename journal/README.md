@@ -141,6 +141,7 @@ so [the manual](../README.md#documentation) holds where they differ. [`bugs/`](b
 | [Stalls on a lossy access path](lossy-access-paths.md) | In use |
 | [TLS directly on the descriptor](tls-on-the-descriptor.md) | In use |
 | [The data path around the TLS records](tls-data-path.md) | In use |
+| [Wakeups, writes and reads for each viewer](data-path-wakeups.md) | In use |
 | [A TLS 1.3 record layer](tls-record-layer.md) | In use |
 | [The client: one core, lazy playout, hedged calls](client-design.md) | In use |
 | [Seeks, drains and cookies of stock players](stock-players.md) | In use |
