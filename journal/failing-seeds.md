@@ -1,6 +1,26 @@
 # Failing seeds during the work on 0.4.0
 
-Seeds 1 to 500 pass. Of 5,300 new seeds, 26 failed, and any change of timing changes which. The rows with seeds are from recent sweeps, and the others from earlier builds:
+| Build | Seeds | Failed | Overbooked | Did not recover |
+|---|---|---|---|---|
+| `a8e72585` | 7,500 from 6000001 and 7100001 | 17 | 0 | 3 |
+| With [the sustained offer and drain cycles](buckets-and-handshakes.md) | About 9,000 from 8001001 | 21 | 1 | 1 |
+| With the discounted proofs | About 5,800 from 9000001 | 17 | 0 | 0 |
+| `9b76a322` | 9,000 from 9100001 | 11 | 0 | 0 |
+
+| Seed | Cause |
+|---|---|
+| 6000892, 7100493: no recovery | [A queue that no timestamp showed](buckets-and-handshakes.md#a-queue-that-no-timestamp-showed). Fixed |
+| 8004927: an overbooking | [A relay's queue inflated a proof](buckets-and-handshakes.md#proofs-that-a-relays-queue-inflated). Fixed. 6004438 no longer had its history, so its cause is unknown |
+| 7100156, 7104355: P7 | The checker's error. A response had waited for up to 8.7 s in a slow access link, and the stream had been parked or moved meanwhile. The check now allows for that link's longest backlog |
+| 6001167: a viewer plays 3 s after the recovery's timeout | Its relay no longer had the stream, and rejected the leader's repeated changes, which kept its clock. Its locate was refused meanwhile. Not fixed |
+| 6000467: a stall of 0.1 s in the cluster's first 2 s | A new connection to an origin delivered only 2 to 4 Mb/s, probably in slow start behind the padding. Not fixed |
+| 8001382, 9005604: segment players stall for 1 and 5.6 s | A silent relay blocked their requests, and the plan for their reconnection sent the next segments slowly. Not fixed |
+| 8001488: one stalls for 0.9 s | It repeated its request at a killed relay, 1 s apart, with 3 s of video. Not fixed |
+| 8004910, 8006614: suspensions without a drop | They followed the first limit of an undeclared link of two shards. Not fixed |
+
+## Earlier sweeps
+
+Of 5,300 new seeds, 26 failed, and any change of timing changes which. The rows with seeds are from recent sweeps, and the others from earlier builds:
 
 | First violation | Cause |
 |---|---|
