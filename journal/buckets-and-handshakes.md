@@ -58,6 +58,8 @@ Disks have a similar error. A temporary check found `measured` 2 to 5% above a d
 - **Limits.** The meter did not count TLS handshakes, which take a large part of a link at `byte_scale` 1/16. With four of eight relays killed, the survivors' slots with a queue added up to 92 to 94% of the link in the first 1.2 s. With the
   handshakes they add up to 98 to 104%. Neither run got a limit, so it is inferred that faster handshakes cause one.
 
+With both changes, one run of `a9c3c534` on 32 cores with 5% of steal had no change of a limit, and failovers of up to 2.3 s. Four viewers stalled, 1.5 s after the kill, which was not traced.
+
 ## The cost of the `capacity` threads
 
 30 origins, 20 relays, 1,500 viewers, `regional`, TLS, `byte_scale` 1/16, alternately. Cells are cores.
@@ -68,7 +70,7 @@ Disks have a similar error. A temporary check found `measured` 2 to 5% above a d
 | `poll` finds the readable ones (one run, under `perf`) | 0.31, with 17% in `poll` | 0.42 |
 | `epoll` does, and the forwarders share a wakeup | 0.23, 0.24 | 0.36, 0.38 |
 
-The rest is flat: waiting and waking take 15 to 20%, and sending timestamps 10%. A relay with 3,300 viewers spends about 0.1 cores on reading each socket after each write. Only an estimate from a sample of the sockets would remove that.
+On `evening_peak`'s 300 relays they took 5.55 cores instead of 6.12, in single runs with different loads and steal. The rest is flat: waiting and waking take 15 to 20%, and sending timestamps 10%. A relay with 3,300 viewers spends about 0.1 cores on reading each socket after each write. Only an estimate from a sample of the sockets would remove that.
 It was not built, because it would replace P1's evidence by a model.
 
 ## The targets that remain missed
