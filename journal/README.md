@@ -158,6 +158,8 @@ so [the manual](../README.md#documentation) holds where they differ. [`bugs/`](b
 | [Store members defragment in turn](defragmentation-in-turn.md) | In use |
 | [Indexing the audit archive](audit-archive.md) | In use |
 | [Compacting the audit archive](audit-compaction.md) | In use |
+| [Replaying a long log](parallel-replay.md) | In use |
+| [Origins' polls](origin-polls.md) | In use |
 | [Audit records on two disks](audit-durability.md) | In use |
 | [Credentials of each role](role-credentials.md) | In use |
 | [A report of a night](play-report.md) | In use |

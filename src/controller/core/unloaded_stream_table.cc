@@ -51,9 +51,9 @@ void UnloadedStreamTable::EraseVersions(const std::function<bool(uint64_t versio
 }
 
 void UnloadedStreamTable::CountEntry(const Entry& entry, int sign) {
-  if ((counts_by_version_[entry.title_version] += sign) == 0) {
-    counts_by_version_.erase(entry.title_version);
-  }
+  int& count = counts_by_version_[entry.title_version];
+  count += sign;
+  if (count == 0) counts_by_version_.erase(entry.title_version);
 }
 
 }  // namespace wavelength
