@@ -33,10 +33,13 @@ The runs alternated. The changes were built together, so each one's gain is its 
 
 A ledger for each thread, merged at the end, would avoid the mutexes. It was not built, because it needs a second implementation of every sum.
 
-## What stands in the way
+## Result
 
-RESULT
+`bench-control scenarios/control_plane_million.toml --relay-calls` on a machine of 32 cores, once each: **13.0 s before, and 3.3 s after**, of which 1.9 s restored the streams. The second run's host stole
+5 to 20% of the CPU time, and the builds differ in other changes too. Both runs held about 850,000 streams, because some plays were refused. In proportion, 1,000,000 would take 3.9 s; that was not run.
 
-The core's own 3.2 to 3.9 s are the floor of this design for that log: about 1.4 s to keep each stream's last record, and the rest to sort the streams and insert them into the planner's and the shard's
+## What remains
+
+The core's own 3.2 to 3.9 s on our busy host are the floor of this design for the kept log: about 1.4 s to keep each stream's last record, and the rest to sort the streams and insert them into the planner's and the shard's
 hash tables, the audiences and the queues' forecasts. The first part grows with the log, which can hold four to five records for each stream just before a snapshot ends. That case was not measured.
 Going further needs tables that are partitioned by stream, or a snapshot of the state in a file.
