@@ -78,8 +78,15 @@ None of these runs had a stall. A refused viewer now gets its answer after up to
 | A flood of TLS plays lowers the number that play by up to a third | At 500 a second, handshakes take 0.5 cores of the viewers and most of the relays' 0.7, before any refusal is possible |
 | With `max_cpu_load = 1`, a ramp still stalls viewers | It now recovers within 15 s and then overshoots again, at about 5,500 viewers |
 
-No run on 32 cores or on separate machines is recorded here. Why no node closed before [the collapse of `five_shards.toml`](five-shards.md#on-32-cores) is not traced: on 4 cores, nodes always closed in time.
-The access path's six delay threads may saturate while the machine has idle cores.
+## The collapse on 32 cores remains
+
+`five_shards.toml` ran once at `a9c3c534`, on a host that stole 5 to 20% of the CPU time. After a burst of steal at 45 s, its 15,000 viewers fell to about 100 and stayed there for 55 s. At 97 s, 9% of the time was idle and 19% stolen.
+We had guessed that the delay lines saturate, but their threads were 22 to 50% busy. Over the whole run, the relays' HTTP threads took 4.1 cores, the controllers' 2.2, and the viewers' handshakes 2.5.
+
+Four cores do not reproduce it. With five shards, 25 relays and 70 plays a second, busy loops at nice -20 for 15 s left 70 of 2,261 viewers playing. 1,954 played 5 s later, and plays were timely after 35 s.
+
+The cause is not traced. From the code, two sources of handshakes have no backoff yet: a viewer without media sends a heartbeat to its last relay every 4 s, and attempts at controllers do not count as a call's one handshake.
+At 15,000 viewers, those heartbeats alone are 3,750 handshakes a second if none completes. They also keep the streams, so they were not changed without a reproduction.
 
 ## Not built
 
