@@ -119,7 +119,8 @@ class FullSizeRun {
                           .awaits_burst = true};
     shard.SendCall(play, region, [this, region, start_time = shard.now](const StreamReply& reply) {
       // The relays that fail are those of region 0.
-      if (reply.problem) return CountProblem(region == 0 ? "region_0_play" : "play", *reply.problem);
+      if (reply.problem)
+        return CountProblem(region == 0 ? "region_0_play" : "play", *reply.problem);
       ids_.push_back(reply.stream_id);
       if (reply.is_located) return play_latencies_.push_back(shard.now - start_time);
       SendFirstLocate(reply.stream_id, region, start_time);
