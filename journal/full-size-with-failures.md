@@ -76,3 +76,8 @@ The last ones were on slower machines: three of the 32 load hosts were up to 5.8
 2. A viewer should not leave a relay that is slow but alive while handshakes saturate the region.
 3. Start cache fills before the origins are full.
 4. Do not end a shared link's limit on tests that a token bucket passes.
+
+## Questions for the release's runs
+
+Since those runs, a failover costs the leader less, stalled viewers keep their connections, copies open before the origins fill, and a limit rises only after a sustained offer. One machine shows none of that at this size.
+Does the full size now hold through the same faults, and does a site's limit survive a token-bucket shaper?
