@@ -11,7 +11,7 @@
 |---|---|
 | 6000892, 7100493: no recovery | [A queue that no timestamp showed](buckets-and-handshakes.md#a-queue-that-no-timestamp-showed). Fixed |
 | 8004927: an overbooking | [A relay's queue inflated a proof](buckets-and-handshakes.md#proofs-that-a-relays-queue-inflated). Fixed. 6004438 no longer had its history, so its cause is unknown |
-| 7100156, 7104355: P7 | The checker's error. A response had waited for up to 8.7 s in a slow access link, and the stream had been parked or moved meanwhile. The check now allows for that link's longest backlog |
+| 7100156, 7104355: P7 | The checker's error. A response had waited for up to 8.7 s in a slow access link, and the stream had been parked or moved meanwhile. The check now counts from the viewer's request |
 | 6001167: a viewer plays 3 s after the recovery's timeout | Its relay no longer had the stream, and rejected the leader's repeated changes, which kept its clock. Its locate was refused meanwhile. Not fixed |
 | 6000467: a stall of 0.1 s in the cluster's first 2 s | A new connection to an origin delivered only 2 to 4 Mb/s, probably in slow start behind the padding. Not fixed |
 | 8001382, 9005604: segment players stall for 1 and 5.6 s | A silent relay blocked their requests, and the plan for their reconnection sent the next segments slowly. Not fixed |

@@ -41,3 +41,19 @@ That scenario ends close to the real capacity: with one shard and no steal, seed
 | The failure of a player's first redirecting relay excuses a stall for 3 s | It applies even after the player has left that relay |
 | A paused segment player counts as released | One that has left keeps its floor for `segment_pause_timeout`; the recovery check still requires its end |
 | Half of the default seeds have segment players, and in a quarter most drops are a disk's | The same 500 seeds test about a third fewer set-top viewers, and a fifth fewer drops of links |
+
+## The changes since `f0165d40`
+
+A second model tester, which had written none of them either, reviewed these.
+
+| Change | Verdict |
+|---|---|
+| The simulation's P7 check allowed for a slow access link | **Weaker, and corrected.** The longest backlog of any viewer's link, up to 8.7 s, extended the 3 s for every viewer and the whole run. A simulated segment player now records the time since its request, as a set-top viewer does, and the allowance is gone. Seeds 1330, 7100156 and 7104355 pass |
+| [The P7 relay check counts from the media request](bugs/checker-dates-connection-by-first-frame.md) | Valid. A viewer knows only that the relay accepted between its request and the first frame. The check no longer finds a relay that holds a timely request and serves it after its replacement, which the viewer cannot tell from a late network |
+| [An admission without bytes need not find a buffer's spare](bugs/empty-buffer-claims.md) | Valid. It adds nothing to that sum, an excess of the buffer's size is still reported, and a window always has `relay_buffer_bytes`. Such admissions did reveal, by chance, that an earlier change had taken the spare. Which change did so in that run is still unknown |
+| A shard leaves the sums past the end of its log (`92ee9833`) | Valid. No shard leaves before the run's end, so the simulation's check is unchanged. Later sums are lower bounds, and `shard_sum_end_s` states from when |
+| Simulated path padding stops at a backlog of 150 ms | Valid. Real padding beyond a shaper's queue waits in its own socket, and the model already bounded a node's own padding at 50 ms. No check changed. The two seeds that it repaired do not show that the product's change was needed |
+| `ReadsCoverAtMostHalfASecondOfAStreamOnASlowPath` delays replies by 110 ms | Valid. Its path had answered at once, so it was not slow, and both bounds are unchanged. Such a path now gets larger reads; the new test checks their size only from 4 s after the path has slowed |
+| `StallsAtTheMissedDeadlineAndAdoptsANewClock` became three tests | Valid. The protocol changed: a stalled client keeps its connection. The stall's time, count and duration are still exact. Its report may come 10 s later, instead of at once |
+| `AFailoverWaitsForTheQueueOfARelayThatItHasReached` expects 2.3 s for 1.3 s; `DistantClientHedgesAFailoverOnlyAfterItsHandshakes` reaches no relay | Both are still exact, and follow the documented hedges. **The product is slower here:** if two relays complete their handshakes and answer nothing, a controller is called 1 s later, which leaves 0.7 s of P5's 3 s |
+| `test_cmaf.py`, `test_relay_calls.py`, `call_forwarder_test`, `viewer_connection_test`, `play_backlog_test`, the token bucket of `capacity_estimator_test` | The former assertions remain, with new ones or new signatures. The bucket's default size of 0 is the former model |

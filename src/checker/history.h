@@ -61,7 +61,7 @@ struct History {
   std::unordered_map<const Title*, std::vector<std::string>> origins_by_title;
   // A record may seem this much later than a viewer's event that it preceded.
   Duration clock_tolerance = kLocalClockTolerance;
-  // For how long sent media may have waited for a viewer's stopped program, or in its slow link.
+  // For how long a viewer's program may have been stopped while its kernel held media.
   Duration max_read_delay{};
 };
 

@@ -207,8 +207,6 @@ HistoryReport CheckRecordedHistory(const SimulationPlan& plan, History history,
                                    .viewer = -1,
                                    .kind = ViewerEventKind::kPlayedBytes,
                                    .value = world.played_size.count()});
-  for (const auto& [number, host] : world.viewer_hosts)
-    history.max_read_delay = std::max(history.max_read_delay, host->ingress.max_backlog_delay());
   history.shard_logs.resize(world.cluster.GetShardCount());
   for (const auto& batch : world.log.batches()) {
     // Simulated controllers get the true time as their Unix time.

@@ -9,7 +9,6 @@ Duration SimulatedLink::TransmitBytes(Bytes size, Duration now, TrafficKind kind
   DeliverUntil(now);
   idle_time_ = std::max(idle_time_, now);
   idle_time_ += bucket.ConsumeTokens(size / goodput_, idle_time_);
-  max_backlog_delay_ = std::max(max_backlog_delay_, idle_time_ - now);
   if (size > 0_B) queue_.push_back({idle_time_, size, kind});
   return idle_time_;
 }

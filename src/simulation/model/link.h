@@ -20,7 +20,6 @@ class SimulatedLink {
   void InsertGap(Duration duration, Duration now);
 
   Duration GetBacklogDelay(Duration now) const { return std::max(idle_time_ - now, Duration()); }
-  Duration max_backlog_delay() const { return max_backlog_delay_; }
   DeliveredTotals ReadTotals(Duration now);
 
   Rate goodput() const { return goodput_; }
@@ -44,7 +43,6 @@ class SimulatedLink {
   std::deque<Transfer> queue_;
   Duration idle_time_ = -1h;  // When the last transfer ends.
   Duration delivery_time_{};
-  Duration max_backlog_delay_{};
   DeliveredTotals totals_;
 };
 

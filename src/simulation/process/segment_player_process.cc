@@ -197,6 +197,7 @@ void SegmentPlayerProcess::HandleRedirect(const SimulatedMessage* response) {
   Send(media_socket_, MediaRequest{.stream_id = reply.stream_id,
                                    .generation = reply.generation,
                                    .segment_index = playout_->next_segment_index()});
+  media_request_time_ = now();
   silence_deadline_ = now() + kFirstByteTimeout;
   walker_.emplace(title());
   frames_.clear();
@@ -256,6 +257,7 @@ Instant SegmentPlayerProcess::Flush() {
 }
 
 void SegmentPlayerProcess::RecordEvent(ViewerEvent event) {
+  if (event.kind == ViewerEventKind::kConnected) event.latency = now() - media_request_time_;
   if (world().trace != nullptr) {
     std::string line = FormatViewerEvent(event);
     line.pop_back();

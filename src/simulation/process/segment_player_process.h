@@ -51,6 +51,7 @@ class SegmentPlayerProcess final : public ViewerProcess {
   std::optional<FrameWalker> walker_;
   std::vector<ParsedFrame> frames_;        // Of the present response.
   Instant request_time_ = Instant::min();  // No request precedes it.
+  Instant media_request_time_;             // Of the latest request to relay_.
   Instant silence_deadline_;
 };
 
