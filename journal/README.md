@@ -184,6 +184,7 @@ so [the manual](../README.md#documentation) holds where they differ. [`bugs/`](b
 |---|---|
 | [The history checker](history-checker.md) | In use |
 | [Checks that could miss an overbooked link](overbooking-checks.md) | In use |
+| [The independent check of 0.4.0](independent-check-0.4.0.md) | Record |
 | [The simulation, and what it found](simulation-findings.md) | In use |
 | [Delay, loss and TCP in the simulation](simulated-tcp.md) | In use |
 | [The testbed's network](testbed-network.md) | In use |
