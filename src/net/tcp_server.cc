@@ -114,7 +114,9 @@ class ThreadedTcpServer final : public TcpServer {
       if (connection) {
         const bool is_evicting = EvictIfNearLimit(connection);
         const bool is_past_limit = ExceedsDescriptorShare(connection, kAcceptedDescriptorShare);
-        if ((is_evicting || !is_past_limit) && connections_.MakeRoom()) {
+        // A thread without CPU time closes evicted connections late, so the reserve needs a check.
+        const bool is_in_reserve = ExceedsDescriptorShare(connection, kSocketDescriptorShare);
+        if (!is_in_reserve && (is_evicting || !is_past_limit) && connections_.MakeRoom()) {
           DispatchConnection(std::move(connection), peer);
         } else {
           RefuseConnection(std::move(connection));

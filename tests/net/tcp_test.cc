@@ -6,6 +6,7 @@
 #include <sys/resource.h>
 
 #include "base/file.h"
+#include "net/connection_table.h"
 #include "net/tcp_socket.h"
 
 namespace wavelength {
@@ -33,6 +34,34 @@ TEST_F(LowDescriptorLimitTest, ConnectionsLeaveDescriptorsForFiles) {
     sockets.push_back(RunBlocking(ConnectTcp(server->address(), nullptr, 10s)));
   }
   EXPECT_THAT(sockets.back().error().message, testing::HasSubstr("too near the limit"));
+  EXPECT_TRUE(OpenFile("/dev/null", O_RDONLY));
+}
+
+// Like a thread without CPU time, it does not close the connection after its eviction.
+Task<> IgnoreEviction(StreamSocket socket, std::string, ConnectionSlot& slot) {
+  const EvictableScope evictable(slot, socket.descriptor());
+  co_await SleepFor(1h);
+}
+
+TEST_F(LowDescriptorLimitTest, PendingEvictionsLeaveDescriptorsForFiles) {
+  const auto server = TcpServer::Start({}, IgnoreEviction, "busy").value();
+  const TcpEndpoint endpoint =
+      RunBlocking(ResolveAddress(server->address(), ReadClock() + 10s)).value().front();
+  std::vector<FileDescriptor> clients(60);  // More than the descriptors that `files` leaves.
+  for (FileDescriptor& client : clients)
+    client = FileDescriptor(socket(endpoint.protocol().family(), SOCK_STREAM, 0));
+  std::vector<FileDescriptor> files;
+  while (files.empty() || !ExceedsDescriptorShare(files.back(), kIdleDescriptorShare))
+    files.push_back(OpenFile("/dev/null", O_RDONLY).value());
+
+  for (const FileDescriptor& client : clients)
+    ASSERT_EQ(connect(client.get(), endpoint.data(), endpoint.size()), 0);
+
+  const timeval timeout{.tv_sec = 10, .tv_usec = 0};
+  setsockopt(clients.back().get(), SOL_SOCKET, SO_RCVTIMEO, &timeout, sizeof(timeout));
+  std::string reply(4, '\0');
+  recv(clients.back().get(), reply.data(), reply.size(), MSG_WAITALL);
+  EXPECT_EQ(reply, "busy");
   EXPECT_TRUE(OpenFile("/dev/null", O_RDONLY));
 }
 
