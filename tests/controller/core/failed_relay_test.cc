@@ -11,7 +11,18 @@ class FailedRelayTest : public testing::Test {
   StreamReply LocateAfterDrop(bool has_reset_viewer) {
     ScriptedNode& relay = shard_.GetNode(stream_.relay);
     relay.link_rate = relay.link_rate / 10;
-    pb::StreamReport& report = relay.next_reports.emplace_back();
+    return LocateAfterDisconnection(has_reset_viewer);
+  }
+
+  // `names` become unreachable, and then answer again.
+  void InterruptNodes(const std::vector<std::string>& names) {
+    for (const std::string& name : names) shard_.GetNode(name).is_responsive = false;
+    shard_.RunFor(800ms);
+    for (const std::string& name : names) shard_.ResumeNode(shard_.GetNode(name));
+  }
+
+  StreamReply LocateAfterDisconnection(bool has_reset_viewer) {
+    pb::StreamReport& report = shard_.GetNode(stream_.relay).next_reports.emplace_back();
     report.set_kind(pb::REPORT_DISCONNECTED);
     report.set_stream_id(1);
     report.set_generation(stream_.generation);
@@ -34,6 +45,18 @@ TEST_F(FailedRelayTest, ViewerThatLeftACongestedRelayReturnsToIt) {
 
 TEST_F(FailedRelayTest, ViewerThatItsRelayHasResetMovesAtOnce) {
   const StreamReply reply = LocateAfterDrop(/*has_reset_viewer=*/true);
+  EXPECT_FALSE(reply.problem);
+  EXPECT_NE(reply.relay, stream_.relay);
+}
+
+TEST_F(FailedRelayTest, ViewerThatWasResetWhileEveryOriginFailedReturnsToItsRelay) {
+  InterruptNodes({"origin-0", "origin-1"});
+  EXPECT_EQ(LocateAfterDisconnection(/*has_reset_viewer=*/true).relay, stream_.relay);
+}
+
+TEST_F(FailedRelayTest, ViewerThatWasResetWhileAnOriginStayedUpMoves) {
+  InterruptNodes({"origin-0"});
+  const StreamReply reply = LocateAfterDisconnection(/*has_reset_viewer=*/true);
   EXPECT_FALSE(reply.problem);
   EXPECT_NE(reply.relay, stream_.relay);
 }

@@ -27,6 +27,7 @@ TEST(SnapshotTest, ALongReplayEndsWithTheLastRecordOfEachStream) {
   }
   shard.ExecuteCall({.kind = StreamCallKind::kPause, .stream_id = 30});
   shard.max_page_size = 2;
+  shard.options().restore_thread_count = 3;
   shard.RestartController(1);
   shard.RunFor(5ms);
   EXPECT_EQ(shard.controllers[1].core->GetStatus(shard.now).stream_count, 0);

@@ -4,6 +4,7 @@
 
 #include <fstream>
 #include <numeric>
+#include <thread>
 
 #include "base/file.h"
 #include "controller/driver/audit/audit_archive.h"
@@ -340,6 +341,24 @@ TEST_F(CompactArchiveTest, QueryContinuesAcrossACompaction) {
   };
   archive.VisitBatches({}, visit).value();
   EXPECT_EQ(sequences, ExpandRange({1, 200}));
+}
+
+TEST_F(CompactArchiveTest, QueriesOfOtherThreadsMissNoBatchDuringCompactions) {
+  AuditArchive archive(directory, {.max_size = 64_KiB});
+  AppendBatches(archive, {1, 200});
+  const auto run_queries = [&](const std::stop_token& stop, bool is_newest_first) {
+    std::vector<uint64_t> expected{7, 57, 107, 157};
+    if (is_newest_first) std::ranges::reverse(expected);
+    const BatchQuery query{
+        MakeViewerKey("viewer-7"), {1, 200}, 0s, Duration::max(), is_newest_first};
+    do {
+      ASSERT_EQ(ListSequences(archive, query), expected);
+    } while (!stop.stop_requested());
+  };
+  const std::array threads{std::jthread(run_queries, false), std::jthread(run_queries, true)};
+  EXPECT_GT(CompactSegments(archive), 2);
+  AppendBatches(archive, {200, 400});
+  EXPECT_GT(CompactSegments(archive), 2);
 }
 
 TEST_F(CompactArchiveTest, RestartFinishesAnInterruptedCompaction) {

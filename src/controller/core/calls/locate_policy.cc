@@ -46,23 +46,35 @@ bool MayBeCongested(const LeaderContext& context, const StreamEntry& entry) {
          context.planner.IsPathCongested(entry.id, context.ledger_time());
 }
 
+bool HasFailedRecently(const LeaderContext& context, NodeIndex index) {
+  const NodeEntry& node = context.nodes[index];
+  return node.reachability != NodeAvailability::kUp ||
+         (node.outage_time && context.ledger_time() - *node.outage_time < kFailoverGuardTime);
+}
+
+// A relay resets the viewers for which it has no origin. If every origin of the title has failed,
+// that is no fault of the relay. Only once, as in MayBeCongested.
+bool WasResetForFailedOrigins(const LeaderContext& context, const StreamEntry& entry) {
+  if (!entry.was_reset_by_relay || entry.revision.cause == pb::CAUSE_RECONNECT || !entry.relay ||
+      HasFailedRecently(context, *entry.relay)) {
+    return false;
+  }
+  const auto has_failed = [&](const std::string& name) {
+    const std::optional<NodeIndex> origin = context.nodes.FindNode(name);
+    return !origin || HasFailedRecently(context, *origin);
+  };
+  return std::ranges::all_of(context.planner.SummarizeStream(entry.id).title->origins, has_failed);
+}
+
 // Whether a node of the stream has failed recently, even if it is back. Playback must then
 // continue within the bound of a failover.
 bool FollowsFailure(const LeaderContext& context, const StreamEntry& entry, const StreamCall& call,
                     const StreamSummary& summary) {
-  const auto is_recent = [&](LedgerTime time) {
-    return context.ledger_time() - time < kFailoverGuardTime;
-  };
-  const auto has_failed = [&](NodeIndex index) {
-    const NodeEntry& node = context.nodes[index];
-    return node.reachability != NodeAvailability::kUp ||
-           (node.outage_time && is_recent(*node.outage_time));
-  };
   const pb::ChangeCause cause = entry.revision.cause;
-  return !call.failed_relay.empty() || has_failed(summary.path->relay) ||
-         has_failed(summary.path->origin) ||
+  return !call.failed_relay.empty() || HasFailedRecently(context, summary.path->relay) ||
+         HasFailedRecently(context, summary.path->origin) ||
          ((cause == pb::CAUSE_ORIGIN_FAILOVER || cause == pb::CAUSE_RELAY_FAILOVER) &&
-          is_recent(summary.planned_at));
+          context.ledger_time() - summary.planned_at < kFailoverGuardTime);
 }
 
 }  // namespace
@@ -165,6 +177,7 @@ std::optional<NodeIndex> FindFailedRelay(const LeaderContext& context, const Str
   // relay.
   if (HasRelayRestarted(context, entry)) return std::nullopt;
   if (MayBeCongested(context, entry) && !entry.is_connected) return std::nullopt;
+  if (WasResetForFailedOrigins(context, entry)) return std::nullopt;
   if (!call.failed_relay.empty()) return context.nodes.FindNode(call.failed_relay);
   // A stock player names no relay. It has failed if the player returns without having connected,
   // or from a connection that delivered nothing.
