@@ -155,8 +155,15 @@ TEST(SingleMemberTest, DamagedBatchIsNotServed) {
   batch->set_leader(std::string(kLeaderName));
   ShardLog log(EtcdClient(store.GetEndpoints()), 0);
   ASSERT_TRUE(WaitUntil([&] { return RunBlocking(log.Append(batch)).has_value(); }, 60s));
-  ASSERT_TRUE(WaitUntilDamaged(store, EtcdKeyRange::FromPrefix("/wavelength/log/")));
-  EXPECT_FALSE(RunBlocking(log.Read(1)));
+  // etcd's next commit can overwrite the damage with an intact copy before the read.
+  const auto is_read_refused = [&] {
+    EXPECT_TRUE(WaitUntilDamaged(store, EtcdKeyRange::FromPrefix("/wavelength/log/")));
+    const Result<LogPage> page = RunBlocking(log.Read(1));
+    if (!page) return true;
+    EXPECT_EQ(page->batches.at(0)->SerializeAsString(), batch->SerializeAsString());
+    return false;
+  };
+  EXPECT_TRUE(WaitUntil(is_read_refused, 60s));
 }
 
 // A known bug: counters, and the values of release 0.2.0, have no checksum. With one member, they
