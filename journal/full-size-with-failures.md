@@ -4,6 +4,8 @@
 lose their CPU time together. Once that is fixed: does the full size hold with the default measurement, with one shard and with five, through two drops, and through the loss of ten
 relays, of a site, and of two relays with the leader and a store? Two fifths of the size, with the same load on each host, answer the first question.
 
+[The release's runs](full-size-release.md) supersede these.
+
 **Answer.** Healthy links now rarely get limits, and on hosts with little steal one shard carried 210,000 viewers without a stall. **No run kept every promise through its faults, and the loss of ten relays collapsed the shard in both runs.**
 The leader's one core thread is the limit: on these hosts it is 50 to 70% busy before any fault, and logs about 2,500 to 7,000 records a second when it is overloaded.
 
@@ -76,8 +78,3 @@ The last ones were on slower machines: three of the 32 load hosts were up to 5.8
 2. A viewer should not leave a relay that is slow but alive while handshakes saturate the region.
 3. Start cache fills before the origins are full.
 4. Do not end a shared link's limit on tests that a token bucket passes.
-
-## Questions for the release's runs
-
-Since those runs, a failover costs the leader less, stalled viewers keep their connections, copies open before the origins fill, and a limit rises only after a sustained offer. One machine shows none of that at this size.
-Does the full size now hold through the same faults, and does a site's limit survive a token-bucket shaper?
