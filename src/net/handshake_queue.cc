@@ -22,6 +22,9 @@ constexpr int kPreferredPriority = kUrgencyCount;
 // About 2 ms of handshakes: enough to keep a thread busy while a permit goes back and forth, and
 // the most that they delay its other work.
 constexpr size_t kPermitsPerThread = 4;
+// Each permit serves a handshake this often during a pause, so that health checks still succeed.
+constexpr Duration kMaxPauseTime = 1s;
+constexpr Duration kPausePollInterval = 20ms;
 // One TLS record. A longer ClientHello gets no preference.
 constexpr size_t kMaxPeekSize = 16 * 1024 + 5;
 
@@ -55,8 +58,16 @@ Task<std::optional<size_t>> HandshakeQueue::AcquirePermit(AsyncSocket& socket,
   if (is_preferred) slot.EndPreferredWait();
   if (ReadClock() - arrival_time >= kOverloadedHandshakeDelay) options_.overload_listener();
   if (permit && socket.stream().HasPeerClosed())
-    ReleasePermit(*std::exchange(permit, std::nullopt));
+    permits_.Release(*std::exchange(permit, std::nullopt));
   co_return permit;
+}
+
+Task<> HandshakeQueue::ReleasePermit(size_t permit) {
+  const Instant deadline = ReadClock() + kMaxPauseTime;
+  while (options_.should_pause_handshakes() && ReadClock() < deadline) {
+    co_await SleepFor(kPausePollInterval);
+  }
+  permits_.Release(permit);
 }
 
 Task<Result<ClientHelloSummary>> HandshakeQueue::PeekClientHello(AsyncSocket& socket,

@@ -22,7 +22,7 @@ class HandshakeQueue {
   // The serving thread that is to answer.
   size_t GetThreadIndex(size_t permit) const { return permit % thread_count_; }
   // Call it once that thread has answered the ClientHello.
-  void ReleasePermit(size_t permit) { permits_.Release(permit); }
+  Task<> ReleasePermit(size_t permit);
 
  private:
   // Leaves the bytes of the ClientHello in the socket.

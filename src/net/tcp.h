@@ -53,6 +53,9 @@ struct ListenOptions {
   // session ticket of this signer, or has a preferred address. Called on the server's threads.
   std::function<std::optional<Signer>()> get_ticket_signer = [] { return std::nullopt; };
   std::function<bool(std::string_view peer_ip)> is_preferred_peer = [](auto) { return false; };
+  // While it returns true, each thread starts only a few TLS handshakes a second, and so leaves the
+  // CPUs to more urgent work. Called on the accepting thread.
+  std::function<bool()> should_pause_handshakes = [] { return false; };
 };
 
 // Accepts connections and runs a handler for each on one of its own threads. Destruction joins the

@@ -169,7 +169,7 @@ class ThreadedTcpServer final : public TcpServer {
     PrepareServerSession(session.get(), options_.get_ticket_signer());
     connection.socket.StartTls(std::move(session));
     const IoStatus status = connection.socket.ContinueHandshake();
-    PostFunction(loops_.back().executor(), [this, permit] { handshakes_.ReleasePermit(permit); });
+    SpawnTask(loops_.back().executor(), handshakes_.ReleasePermit(permit));
     if (IsConnectionLost(status)) co_return;
     {
       const Executor executor = co_await kCurrentExecutor;

@@ -81,6 +81,29 @@ TEST(RelayConnectorTest, DestructionEndsAnUnfinishedHandshake) {
       RunBlocking(AbandonHandshake(SplitUrl("https://" + server->address()).value(), state)));
 }
 
+Task<> CloseLate(StreamSocket, std::string) {
+  co_await SleepFor(2 * RelayConnector::kSlowHandshakeTime);
+}
+
+Task<bool> IsHandshakeSlow(UrlParts url, Duration timeout) {
+  const Executor executor = co_await kCurrentExecutor;
+  const auto connector =
+      RelayConnector::Start(executor, url, TlsContext::Load({}).value(), 1h, timeout);
+  bool is_slow = false;
+  connector->SetSlowHandshakeListener([&] { is_slow = true; });
+  const bool has_failed = co_await WaitUntil([&] { return !connector->IsUsableFor(url, 1h); });
+  EXPECT_TRUE(has_failed);
+  co_return is_slow;
+}
+
+TEST(RelayConnectorTest, ReportsAShedHandshakeAsSlowButNotOneAtAPausedRelay) {
+  const auto busy = TcpServer::Start({}, CloseLate).value();
+  EXPECT_TRUE(RunBlocking(IsHandshakeSlow(SplitUrl("https://" + busy->address()).value(), 1h)));
+  const auto paused = TcpServer::Start({}, HoldConnection).value();
+  EXPECT_FALSE(
+      RunBlocking(IsHandshakeSlow(SplitUrl("https://" + paused->address()).value(), 1200ms)));
+}
+
 TEST(RelayConnectorTest, KeepsAnEarlyConnectionUntilItIsAwaited) {
   std::atomic<int> connection_count = 0;
   const auto server = TcpServer::Start({}, [&](StreamSocket socket, std::string peer_ip) {

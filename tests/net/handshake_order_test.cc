@@ -99,6 +99,18 @@ class HandshakeOrderTest : public testing::Test {
   const std::unique_ptr<TcpServer> server_ = StartServer("secret");
 };
 
+TEST(HandshakePauseTest, APausedServerAnswersOnlyAFewHandshakesASecond) {
+  const std::shared_ptr<const TlsContext> tls = MakeSelfSignedContext();
+  const ListenOptions options{.tls = tls, .should_pause_handshakes = [] { return true; }};
+  const auto server = StartHttpServer({.listen = options}, HttpRouter()).value();
+  const Instant start_time = ReadClock();
+  // One more than the permits of the server's thread.
+  for (int index = 0; index < 5; ++index) {
+    ASSERT_TRUE(RunBlocking(ConnectTcp(server->address(), tls, 10s)));
+  }
+  EXPECT_GE(ReadClock() - start_time, 1s);
+}
+
 TEST_F(HandshakeOrderTest, PreferredAddressPrecedesOlderAndNewerConnections) {
   EXPECT_LT(MeasureRank(*tls_, "127.0.0.9"), kMaxPreferredRank);
 }

@@ -43,7 +43,7 @@ void CallRetrier::CancelCall() {
   last_shed_time_.reset();
   last_busy_time_.reset();
   next_attempt_time_ = Instant::max();
-  timeout_count_ = 0;
+  timeout_count_ = consecutive_timeout_count_ = 0;
   is_next_attempt_hedge_ = is_next_hedge_early_ = has_hedged_ = has_failed_at_controller_ = false;
   is_hedging_stopped_ = has_connected_ = false;
 }
@@ -51,21 +51,39 @@ void CallRetrier::CancelCall() {
 std::optional<CallAttempt> CallRetrier::TakeDueAttempt(Instant now, AttemptProgress progress) {
   if (now < next_attempt_time_) return std::nullopt;
   has_connected_ = has_connected_ || progress.connected_count > 0;
+  const bool is_backing_off = IsBackingOff(now);
+  // The first attempt at a relay that has not failed usually has an open connection.
+  const bool has_connection =
+      retry_server_ || (servers_.empty() && !route_.is_stream_relay_suspect);
+  if (is_backing_off && !has_connection && now < handshake_backoff_.next_handshake_time()) {
+    next_attempt_time_ = handshake_backoff_.next_handshake_time();
+    return std::nullopt;
+  }
   if (ShouldPostponeAttempt(now, progress)) {
     next_attempt_time_ = now + kMaxRelayQueueTime;
     return std::nullopt;
   }
   next_attempt_time_ = Instant::max();
-  std::optional<CallServer> server = ChooseServer();
+  std::optional<CallServer> server = ChooseServer(is_backing_off);
   if (!server) return std::nullopt;
   has_hedged_ = has_hedged_ || is_next_attempt_hedge_;
   CallAttempt attempt{.sequence = sequence_, .server = *std::move(server)};
-  attempt.timeout = (attempt.server.is_relay() ? kRelayAttemptTimeout : kControllerAttemptTimeout) *
-                        (1 << std::min(timeout_count_, kMaxTimeoutDoublingCount)) +
-                    long_poll_duration_;
-  pending_attempts_.push_back({attempt.server, now + attempt.timeout});
+  // A timeout would discard the connection to a relay that is probably only busy.
+  const bool is_relay_busy = is_backing_off || route_.is_first_server_alive;
+  attempt.timeout =
+      (attempt.server.is_relay() ? kRelayAttemptTimeout : kControllerAttemptTimeout) *
+          (1 << std::min(timeout_count_ + (is_relay_busy ? 1 : 0), kMaxTimeoutDoublingCount)) +
+      long_poll_duration_;
+  pending_attempts_.push_back({attempt.server, now, now + attempt.timeout});
   ScheduleHedge(now);
   return attempt;
+}
+
+// A play, a queue poll and a stop have deadlines that are shorter than the delays.
+bool CallRetrier::IsBackingOff(Instant now) const {
+  return handshake_backoff_.IsActive(now) && directory_.has_relays() && kind_ &&
+         kind_ != StreamCallKind::kPlay && kind_ != StreamCallKind::kGet &&
+         kind_ != StreamCallKind::kStop;
 }
 
 bool CallRetrier::ShouldPostponeAttempt(Instant now, AttemptProgress progress) {
@@ -76,8 +94,12 @@ bool CallRetrier::ShouldPostponeAttempt(Instant now, AttemptProgress progress) {
   // A relay that has accepted a connection is more often busy than paused, and then so is the next.
   // Once no bound remains to be kept, the call therefore has one handshake at a time.
   const bool needs_handshake = !retry_server_ || IsPending(*retry_server_);
-  return needs_handshake && progress.connected_count > 0 && long_poll_duration_ == 0s &&
-         now - start_time_ >= kMaxFailoverTime;
+  if (!needs_handshake || long_poll_duration_ != 0s) return false;
+  const bool are_relays_busy =
+      IsBackingOff(now) ||
+      (last_busy_time_ && consecutive_timeout_count_ >= kMaxPendingAttemptCount);
+  if (are_relays_busy && !pending_attempts_.empty()) return true;
+  return progress.connected_count > 0 && now - start_time_ >= kMaxFailoverTime;
 }
 
 bool CallRetrier::IsPending(const CallServer& server) const {
@@ -85,7 +107,7 @@ bool CallRetrier::IsPending(const CallServer& server) const {
 }
 
 // Absent if every server has a pending attempt, whose failure then schedules the next.
-std::optional<CallServer> CallRetrier::ChooseServer() {
+std::optional<CallServer> CallRetrier::ChooseServer(bool skips_controllers) {
   if (retry_server_ && !IsPending(*retry_server_)) return retry_server_;
   // The attempt is a hedge of the retry, or the call has had no refusal.
   retry_server_.reset();
@@ -96,7 +118,7 @@ std::optional<CallServer> CallRetrier::ChooseServer() {
       next_server_index_ = 0;
     }
     const CallServer& server = servers_[next_server_index_++];
-    if (!IsPending(server)) return server;
+    if (!IsPending(server) && (server.is_relay() || !skips_controllers)) return server;
   }
 }
 
@@ -132,12 +154,19 @@ void CallRetrier::ScheduleHedge(Instant now) {
 void CallRetrier::FailAttempt(const CallAttempt& attempt, const Problem& problem, Instant now) {
   const auto pending =
       std::ranges::find(pending_attempts_, attempt.server, &PendingAttempt::server);
+  consecutive_timeout_count_ = now >= pending->deadline ? consecutive_timeout_count_ + 1 : 0;
   if (now >= pending->deadline) {
     ++timeout_count_;
     if (attempt.server.is_relay() && std::exchange(has_connected_, false)) last_busy_time_ = now;
   }
-  pending_attempts_.erase(pending);
   const bool is_refusal = problem.reason != ProblemReason::kNotLeader;
+  // A prompt failure is that of a relay that is down, and has cost no handshake.
+  if (IsBackingOff(now) && !is_refusal && attempt.server.is_relay() &&
+      now - pending->send_time >= kMaxRelayQueueTime) {
+    RecordWastedHandshake(now);
+    last_busy_time_ = now;
+  }
+  pending_attempts_.erase(pending);
   if (is_refusal) last_refusal_ = problem;
   if (IsSheddingReason(problem.reason)) last_shed_time_ = now;
   if (!attempt.server.is_relay()) has_failed_at_controller_ = true;

@@ -41,7 +41,12 @@ class CallRetrier {
   void CancelRetry();
   // From now on, only a failure leads to another attempt of the call.
   void StopHedging();
+  // A connection has failed, or has been closed, after its relay had spent time on it.
+  void RecordWastedHandshake(Instant now) { handshake_backoff_.RecordFailure(now, random_); }
+  // Whether the call has one attempt at a time, at relays only, and delays its new connections.
+  bool IsBackingOff(Instant now) const;
 
+  HandshakeBackoff& handshake_backoff() { return handshake_backoff_; }
   std::optional<StreamCallKind> kind() const { return kind_; }
   Duration long_poll_duration() const { return long_poll_duration_; }
   size_t pending_attempt_count() const { return pending_attempts_.size(); }
@@ -53,7 +58,8 @@ class CallRetrier {
   const std::optional<Problem>& last_refusal() const { return last_refusal_; }
   // When the call last got a reason for which IsSheddingReason holds.
   std::optional<Instant> last_shed_time() const { return last_shed_time_; }
-  // When an attempt last timed out although a relay had accepted a connection of the call.
+  // When an attempt last timed out or was shed although a relay had accepted a connection of the
+  // call.
   std::optional<Instant> last_busy_time() const { return last_busy_time_; }
   bool has_timed_out() const { return timeout_count_ > 0; }
   bool has_failed_at_controller() const { return has_failed_at_controller_; }
@@ -61,11 +67,12 @@ class CallRetrier {
  private:
   struct PendingAttempt {
     CallServer server;
+    Instant send_time;
     Instant deadline;
   };
 
   bool ShouldPostponeAttempt(Instant now, AttemptProgress progress);
-  std::optional<CallServer> ChooseServer();
+  std::optional<CallServer> ChooseServer(bool skips_controllers);
   void ScheduleHedge(Instant now);
 
   ServerDirectory& directory_;
@@ -73,6 +80,7 @@ class CallRetrier {
   Random random_;
   std::optional<CallServer> last_server_;
   uint32_t sequence_ = 0;
+  HandshakeBackoff handshake_backoff_;
 
   // Of the current call.
   std::optional<StreamCallKind> kind_;
@@ -90,6 +98,7 @@ class CallRetrier {
   Duration long_poll_duration_{};
   Instant next_attempt_time_ = Instant::max();
   int timeout_count_ = 0;
+  size_t consecutive_timeout_count_ = 0;
   bool is_next_attempt_hedge_ = false;
   bool has_hedged_ = false;
   bool is_next_hedge_early_ = false;  // It is postponed if a relay has proved to be alive.

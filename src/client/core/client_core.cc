@@ -29,6 +29,11 @@ constexpr Duration kStartupReplanInterval = 3s;
 // A client that lacks video waits for it on its connection, until the relay's clock leads its own
 // by this much. That lead is guard time, and a new plan would add no more.
 constexpr Duration kMaxRelayClockLead = kFailoverGuardTime;
+// The same at a relay that lacks CPU time. A new plan discards the reads that it has begun, so with
+// a limit below its lateness it would deliver nothing.
+constexpr Duration kMaxLateRelayClockLead = 20s;
+// A relay counts as late for this long after a stall's locate, if the next plan is late too.
+constexpr Duration kLateRelayMemory = 2 * kMaxLateRelayClockLead;
 
 // While the next plan waits for space in a full buffer, its relay sends a byte every 0.4 s as a
 // keepalive. A client that limits its reads leaves space for 25 s of those.
@@ -180,7 +185,9 @@ void ClientCore::ConnectToRelay(const StreamReply& location, Instant now) {
   stream_->relay_url = location.relay_url;
   stream_->backup_relay_url = location.backup_relay_url;
   EnterPhase(Phase::kConnecting, now);
-  silence_deadline_ = now + ChooseResponseTimeout(returns_to_failed_relay, now);
+  silence_deadline_ = now + (retrier_.handshake_backoff().IsActive(now)
+                                 ? kBusyRelaySilenceTimeout
+                                 : ChooseResponseTimeout(returns_to_failed_relay, now));
   effects_.OpenMedia(location, buffer().received_offset());
 }
 
@@ -312,6 +319,13 @@ void ClientCore::HandleMediaResponse(Duration relay_clock, Instant request_time,
 
 void ClientCore::RestartSilenceTimer(bool has_ample_buffer, Instant now) {
   has_silence_reply_ = false;
+  if (HandshakeBackoff& backoff = retrier_.handshake_backoff(); backoff.IsActive(now)) {
+    if (!is_playing() || now >= overdue_time_) backoff.Renew(now);
+    overdue_time_ = now + timeouts_.GetOverdueTime(has_ample_buffer);
+    silence_deadline_ = now + kBusyRelaySilenceTimeout;
+    silence_query_time_ = Instant::max();
+    return;
+  }
   silence_deadline_ = now + timeouts_.GetSilenceTimeout(has_ample_buffer);
   silence_query_time_ = overdue_time_ = now + timeouts_.GetOverdueTime(has_ample_buffer);
 }
@@ -355,13 +369,17 @@ void ClientCore::HandleMediaData(Bytes size, std::span<const ParsedFrame> frames
 
 void ClientCore::RestartClockIfBuffered(Instant now) {
   const Duration relay_clock_lead = now - relay_clock_zero_ - buffer().position();
+  if (now > locate_time_ + kLateRelayMemory) has_replanned_stall_ = false;
+  const bool is_relay_late = has_replanned_stall_ || retrier_.handshake_backoff().IsActive(now);
   // A client that is ahead of the plan would stall again at each write.
   const bool is_off_plan =
-      relay_clock_lead > kMaxRelayClockLead || relay_clock_lead < -kMaxClientClockLead;
+      relay_clock_lead > (is_relay_late ? kMaxLateRelayClockLead : kMaxRelayClockLead) ||
+      relay_clock_lead < -kMaxClientClockLead;
   // Another call so soon after a locate would exceed the bound of a failover.
   if (is_off_plan && now > locate_time_ + kFailoverGuardTime) {
-    is_relay_alive_ = true;
-    return ReconnectMedia(now);
+    is_relay_alive_ = has_replanned_stall_ = true;
+    // After a delay, the locate could no longer use the media connection.
+    return LocateStream(now);
   }
   if (!playout_.HasStartLead()) return;
   is_behind_relay_ = relay_clock_lead > kClockTolerance;
@@ -381,6 +399,7 @@ void ClientCore::HandleMediaEnd(Instant now) {
 void ClientCore::HandleMediaFailure(MediaFailure failure, Instant now) {
   AdvancePlayout(now);
   if (!has_connection()) return;
+  if (now - media_time_ >= kMaxFailoverTime) retrier_.RecordWastedHandshake(now);
   // One rejection usually means that a newer plan has replaced the token.
   has_relay_failed_ = failure == MediaFailure::kConnectionLost || reconnect_count_ > 0;
   if (has_relay_failed_ && retrier_.kind() == StreamCallKind::kHeartbeat &&
@@ -418,7 +437,7 @@ void ClientCore::HandleTimer(Instant now) {
   }
   if (relay_heartbeat_time_ && now >= *relay_heartbeat_time_) {
     relay_heartbeat_time_ = now + kRelayHeartbeatInterval;
-    effects_.SendRelayHeartbeat();
+    if (!retrier_.IsBackingOff(now)) effects_.SendRelayHeartbeat();
   }
   SendDueAttempt(now);
 }

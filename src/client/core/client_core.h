@@ -38,6 +38,8 @@ class ClientCore final : private PlayoutListener {
 
   void HandleReply(const CallAttempt& attempt, const StreamReply& reply, Instant now);
   void HandleCallFailure(const CallAttempt& attempt, std::string_view detail, Instant now);
+  // A relay has completed or shed a TLS handshake only after a long wait, so it lacks CPU time.
+  void HandleSlowHandshake(Instant now) { retrier_.handshake_backoff().Renew(now); }
 
   // The relay's stream clock read `relay_clock` when the request sent at `request_time` arrived.
   void HandleMediaResponse(Duration relay_clock, Instant request_time, Instant now,
@@ -157,7 +159,8 @@ class ClientCore final : private PlayoutListener {
   bool has_silence_reply_ = false;  // A server has answered since the media became overdue.
   // For the next call: how long the backup relay has not answered the question about a silence.
   Duration backup_silence_{};
-  bool is_relay_alive_ = false;  // For the next call: data has just arrived.
+  bool is_relay_alive_ = false;       // For the next call: data has just arrived.
+  bool has_replanned_stall_ = false;  // Recently, a stall has led to a locate.
   bool is_suspended_ = false;
 
   bool is_pause_requested_ = false;

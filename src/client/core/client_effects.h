@@ -77,6 +77,11 @@ inline constexpr Duration kMaxPreconnectionAge = kRelaySilenceTimeout;
 inline constexpr Duration kMaxMediaResponseTimeout = 4s;
 static_assert(2 * kMaxMediaResponseTimeout < kVanishTimeout);
 
+// Replaces that and the silence timeout while relays lack CPU time: a failover would add a
+// handshake to their load, and reach one that is as late.
+inline constexpr Duration kBusyRelaySilenceTimeout = 8s;
+static_assert(kBusyRelaySilenceTimeout < kVanishTimeout);
+
 // The actions of a ClientCore. No method may call back into the core.
 class ClientEffects {
  public:

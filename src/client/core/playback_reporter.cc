@@ -1,5 +1,6 @@
 #include "client/core/playback_reporter.h"
 
+#include <algorithm>
 #include <utility>
 
 namespace wavelength {
@@ -15,9 +16,12 @@ void PlaybackReporter::RecordEvent(ClientEventKind kind, Instant time) {
       kind == kPlaybackStarted || kind == kPaused || kind == kSeekStarted || IsLastEvent(kind);
   if (ends_stall && stall_begin_time_) {
     PlaybackReport& report = GetOrCreateReport();
-    if (++report.stall_count == 1) {
-      stall_report_time_ = time + Duration(random_.DrawIndex(kMaxStallReportDelay.count()));
+    if (++report.stall_count == 1 || stall_count_ <= kMaxDelayDoublingCount) {
+      const Duration max_delay =
+          kMaxStallReportDelay * (1 << std::min(stall_count_, kMaxDelayDoublingCount));
+      stall_report_time_ = time + Duration(random_.DrawIndex(max_delay.count()));
     }
+    ++stall_count_;
     report.stall_time += time - *stall_begin_time_;
     stall_begin_time_.reset();
   }

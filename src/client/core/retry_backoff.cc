@@ -21,6 +21,12 @@ constexpr Duration kMaxPlayJitter = 4s;
 constexpr Duration kMaxStreamJitter = 2s;
 constexpr Duration kMaxStreamRetryAfter = kViewerHeartbeatInterval - kMaxStreamJitter;
 
+constexpr Duration kInitialHandshakeJitter = 4s;
+// A client still makes at least three attempts in the 2 minutes for which its stream stays parked.
+constexpr Duration kMaxHandshakeJitter = 32s;
+// From the end of a delay. It outlasts an attempt, so that the attempt's failure doubles the delay.
+constexpr Duration kHandshakeBackoffLifetime = 10s;
+
 Duration DrawJitter(Duration max_delay, Random& random) {
   return Duration(random.DrawIndex(max_delay.count() + 1));
 }
@@ -29,6 +35,18 @@ Duration DrawJitter(Duration max_delay, Random& random) {
 
 Duration ComputeRetryDelay(size_t failure_count) {
   return failure_count <= 1 ? 0ms : 25ms * (1 << std::min<size_t>(failure_count - 2, 3));
+}
+
+void HandshakeBackoff::Renew(Instant now) {
+  if (!IsActive(now)) max_delay_ = kInitialHandshakeJitter;
+  expiry_time_ = std::max(now, next_handshake_time_) + kHandshakeBackoffLifetime;
+}
+
+void HandshakeBackoff::RecordFailure(Instant now, Random& random) {
+  if (!IsActive(now)) return;
+  next_handshake_time_ = std::max(next_handshake_time_, now + DrawJitter(max_delay_, random));
+  max_delay_ = std::min(2 * max_delay_, kMaxHandshakeJitter);
+  Renew(now);
 }
 
 Duration RetryBackoff::DrawDelay(const Problem& problem, Instant now, Random& random) {

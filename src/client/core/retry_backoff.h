@@ -29,6 +29,23 @@ class RetryBackoff {
   int shed_attempt_count_ = 0;
 };
 
+// Whether one client's relays lack CPU time, and the delays between its TLS handshakes meanwhile.
+// It outlasts a call, because the media that follows a slow locate is slow too.
+class HandshakeBackoff {
+ public:
+  // Activates the backoff, or keeps it active.
+  void Renew(Instant now);
+  // Delays the next handshake, if the backoff is active.
+  void RecordFailure(Instant now, Random& random);
+  bool IsActive(Instant now) const { return now < expiry_time_; }
+  Instant next_handshake_time() const { return next_handshake_time_; }
+
+ private:
+  Duration max_delay_{};
+  Instant next_handshake_time_ = Instant::min();
+  Instant expiry_time_ = Instant::min();
+};
+
 // The longest delay of a fast retry after `failure_count` consecutive failures: 0 after the first.
 Duration ComputeRetryDelay(size_t failure_count);
 

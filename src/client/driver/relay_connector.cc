@@ -53,15 +53,20 @@ Task<> RelayConnector::RunConnect(std::weak_ptr<RelayConnector> connector, UrlPa
   Result<StreamSocket> socket = Error();
   if (tls || !url.is_https)
     socket = co_await ConnectTcp(url.address, nullptr, timeout, {}, syn_timeout);
+  bool is_slow = false;
   if (socket && url.is_https) {
     if (connector.expired()) co_return;
     connector.lock()->handshake_socket_ =
         FileDescriptor(::fcntl(socket->descriptor(), F_DUPFD_CLOEXEC, 0));
+    const Instant handshake_time = ReadClock();
     socket = co_await StartClientTls(*std::move(socket), tls, url.address, deadline, urgency);
+    is_slow = (socket || socket.error().code != ErrorCode::kTimeout) &&
+              ReadClock() - handshake_time >= kSlowHandshakeTime;
   }
   if (const auto self = connector.lock()) {
     self->handshake_socket_ = FileDescriptor();
     self->outcome_ = std::move(socket);
+    if (is_slow && self->slow_handshake_listener_) self->slow_handshake_listener_();
     self->DeliverOutcome();
   }
 }

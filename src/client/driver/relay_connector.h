@@ -18,8 +18,11 @@ class RelayConnector : public std::enable_shared_from_this<RelayConnector> {
  public:
   using Handler = std::function<void(Result<StreamSocket> socket)>;
 
+  // A relay's HandshakeQueue sheds a connection after this time at the earliest. Two lost packets
+  // delay a handshake by less, and a paused relay causes a timeout instead.
+  static constexpr Duration kSlowHandshakeTime = 1s;
   // Outlasts the ClientCore's own timeout of a media connection, which starts with the redirect.
-  static constexpr Duration kMediaConnectTimeout = kMaxPreconnectionAge + kMaxMediaResponseTimeout;
+  static constexpr Duration kMediaConnectTimeout = kMaxPreconnectionAge + kBusyRelaySilenceTimeout;
 
   // `syn_timeout` is that of ConnectTcp; see journal/failover-time.md. The default `urgency` is for
   // a viewer that has a stream.
@@ -35,6 +38,11 @@ class RelayConnector : public std::enable_shared_from_this<RelayConnector> {
   // Whether it connects to the server of `url`, is younger than `max_age`, and has neither failed
   // nor been closed by it.
   bool IsUsableFor(const UrlParts& url, Duration max_age = kMaxPreconnectionAge) const;
+  // `listener` is called before the handler, if the relay took kSlowHandshakeTime to complete or to
+  // shed the TLS handshake.
+  void SetSlowHandshakeListener(std::function<void()> listener) {
+    slow_handshake_listener_ = std::move(listener);
+  }
   // Passes the outcome to `handler`, never from within this call.
   // It replaces a handler that has not been called, and may be null or destroy this object.
   void AwaitConnection(Handler handler);
@@ -55,6 +63,7 @@ class RelayConnector : public std::enable_shared_from_this<RelayConnector> {
   std::optional<Result<StreamSocket>> outcome_;
   FileDescriptor handshake_socket_;  // A duplicate, during the TLS handshake.
   Handler handler_;
+  std::function<void()> slow_handshake_listener_;
   bool is_adopted_ = false;  // See AdoptSocket.
 };
 

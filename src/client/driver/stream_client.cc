@@ -126,6 +126,8 @@ void StreamClient::SendRelayCall(const CallAttempt& attempt, const StreamCall& c
         context_.loop.executor(), url, is_deferrable ? ticket_tls_ : context_.access.tls,
         core_.timeouts().GetConnectHedgeDelay(), attempt.timeout,
         is_deferrable ? HandshakeUrgency::kDeferrable : HandshakeUrgency::kUrgent);
+    // A play's handshake also waits in a burst of plays, which delays no media.
+    if (call.kind != StreamCallKind::kPlay) WatchHandshake(*connector);
   }
   relay_call->Start(std::move(connector), attempt.timeout, std::move(handler));
 }
@@ -265,8 +267,16 @@ void StreamClient::OpenMedia(const StreamReply& /*location*/, Bytes offset) {
 std::shared_ptr<RelayConnector> StreamClient::AcquireConnection(const UrlParts& url,
                                                                 Duration max_age) {
   if (auto connection = TakeIdleConnection(url, max_age)) return connection;
-  return RelayConnector::Start(context_.loop.executor(), url, context_.access.tls,
-                               core_.timeouts().GetConnectHedgeDelay());
+  auto connector = RelayConnector::Start(context_.loop.executor(), url, context_.access.tls,
+                                         core_.timeouts().GetConnectHedgeDelay());
+  WatchHandshake(*connector);
+  return connector;
+}
+
+void StreamClient::WatchHandshake(RelayConnector& connector) {
+  connector.SetSlowHandshakeListener([client = weak_from_this()] {
+    if (const auto self = client.lock()) self->core_.HandleSlowHandshake(ReadClock());
+  });
 }
 
 void StreamClient::AddIdleConnection(std::shared_ptr<RelayConnector> connection) {

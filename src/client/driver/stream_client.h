@@ -107,6 +107,7 @@ class StreamClient final : public std::enable_shared_from_this<StreamClient>,
   std::shared_ptr<RelayConnector> TakeIdleConnection(const UrlParts& url, Duration max_age);
   // Such an idle connection, or else a new one.
   std::shared_ptr<RelayConnector> AcquireConnection(const UrlParts& url, Duration max_age);
+  void WatchHandshake(RelayConnector& connector);
   void AddIdleConnection(std::shared_ptr<RelayConnector> connection);
   void HandleConnection(Result<StreamSocket> socket, const UrlParts& url, Bytes offset);
 

@@ -83,6 +83,7 @@ DataNode::DataNode(const ClusterConfig& cluster, const DataNodeConfig& config,
       link_(options.hello, credentials) {
   http_options_.allows_cross_origin = true;
   http_options_.listen.is_preferred_peer = options.is_preferred_peer;
+  http_options_.listen.should_pause_handshakes = options.should_pause_handshakes;
   if (options.hello.role() == pb::ROLE_RELAY)
     http_options_.listen.thread_count = ChooseViewerThreadCount();
   for (const ControllerConfig& controller : cluster.controllers) {

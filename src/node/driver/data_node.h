@@ -36,6 +36,7 @@ struct DataNodeOptions {
                                                                                           auto&) {};
   // As in ListenOptions, for the HTTP listener.
   std::function<bool(std::string_view peer_ip)> is_preferred_peer = [](auto) { return false; };
+  std::function<bool()> should_pause_handshakes = [] { return false; };
 };
 
 // What a relay and an origin have in common: controller connections, capacity measurement and the

@@ -64,6 +64,7 @@ void WorkerThread::Run() {
     // After SIGCONT, the input that arrived meanwhile must be read before any timeout is judged.
     if (count < 0) continue;
     Instant now = ReadClock();
+    due_time_.store(std::min(GetDueTime(), now), std::memory_order_relaxed);
     for (const epoll_event& event : std::span(events).first(count)) {
       if (event.data.u64 == kWakeupTag) {
         RunPostedFunctions();
@@ -73,6 +74,7 @@ void WorkerThread::Run() {
       }
     }
     flush_time = handler_.Flush(now);
+    due_time_.store(std::max(flush_time, now), std::memory_order_relaxed);
   }
 }
 

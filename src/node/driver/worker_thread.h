@@ -2,6 +2,7 @@
 
 #include <sys/epoll.h>
 
+#include <atomic>
 #include <cstdint>
 #include <functional>
 #include <mutex>
@@ -39,6 +40,9 @@ class WorkerThread {
   // Thread-safe. Functions run in order, and each is destroyed before the next one runs.
   void Post(std::function<void(Instant now)> function);
 
+  // Thread-safe. Since when the thread has had unfinished work; in the future while it sleeps.
+  Instant GetDueTime() const { return due_time_.load(std::memory_order_relaxed); }
+
   // Reports `events` and kSocketClosedEvents of `descriptor`, edge-triggered, with `tag`, which is
   // not 0, until the descriptor is closed.
   Status AddSocket(int descriptor, uint32_t events, uint64_t tag);
@@ -55,6 +59,7 @@ class WorkerThread {
   std::mutex mutex_;
   std::vector<std::function<void(Instant)>> posted_functions_;
   bool is_stopped_ = false;
+  std::atomic<Instant> due_time_ = Instant::max();
   std::thread thread_;
 };
 

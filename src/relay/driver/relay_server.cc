@@ -47,6 +47,10 @@ constexpr Duration kMinFillerRoundTrip = 5ms;
 constexpr double kMaxFillerFraction = 0.01;
 constexpr Duration kMaxFillerBurst = 200ms;  // At that rate, and so 2 ms of the link.
 
+// Handshakes pause while a worker is later than this. At twice this lateness its viewers' writes
+// are overdue, and their failovers would add handshakes; see journal/reconnection-storms.md.
+constexpr Duration kMaxWorkerLateness = 150ms;
+
 bool ShouldSendFiller(ServerRequest& request) {
   return request.headers.Get("Connection") == kFillerOption && !request.IsServerBusy() &&
          request.GetRoundTrip() >= kMinFillerRoundTrip;
@@ -97,6 +101,11 @@ Status RelayServer::CreateNode(const ClusterConfig& cluster, const RelayConfig& 
     gateway_->HandleLeaderCommand(leader, command.is_receiver_unreachable());
   };
   options.is_preferred_peer = [this](std::string_view ip) { return gateway_->IsViewerAddress(ip); };
+  options.should_pause_handshakes = [this] {
+    const Instant late_time = ReadClock() - kMaxWorkerLateness;
+    return std::ranges::any_of(
+        workers_, [late_time](const auto& worker) { return worker->GetDueTime() < late_time; });
+  };
   options.hello.set_role(pb::ROLE_RELAY);
   options.hello.set_region(config.region);
   options.hello.set_buffer_bytes(config.buffer_size.count());

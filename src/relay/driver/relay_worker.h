@@ -40,6 +40,7 @@ class RelayWorker final : RelayEffects, WorkerThread::Handler {
   void PostRequest(std::shared_ptr<ViewerConnection> connection, const MediaRequest& request);
   void PostHeartbeat(StreamId id);
   RelayWorkerStatus GetStatus() const;
+  Instant GetDueTime() const { return thread_.GetDueTime(); }
 
  private:
   using ViewerTable =
