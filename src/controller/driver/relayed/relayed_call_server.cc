@@ -5,7 +5,9 @@
 #include <boost/unordered/unordered_flat_set.hpp>
 
 #include "base/quoted_text.h"
+#include "controller/driver/api/stream_service.h"
 #include "controller/driver/relayed/peer_clock.h"
+#include "protocol/api_codec.h"
 #include "protocol/relayed_call_codec.h"
 #include "protocol/viewer_routes.h"
 
@@ -15,6 +17,9 @@ namespace {
 // With a relay's window of 16 catalog requests, this keeps a failover's reply from waiting behind
 // more than 130 ms of data at 1 Gb/s, and the connection's queue far below its limit.
 constexpr size_t kMaxResponseBodySize = size_t{1} << 20;
+// A call passes through its thread's queue once, and its reply twice. With the 1.5 s of the core's
+// queue, the reply to a play then precedes the 4 s after which a client abandons an attempt.
+constexpr Duration kMaxPlayQueueTime = 500ms;
 
 // One connection of a relay. Used only on its loop's thread.
 struct Session {
@@ -47,7 +52,7 @@ class RelayedRequest final : public ServerRequest {
   bool IsAbandoned() override { return !session_.awaited_ids.contains(id_); }
   Task<bool> CheckAbandonment() override { co_return IsAbandoned(); }
   bool HasStartedResponse() override { return false; }
-  bool IsServerBusy() override { return false; }  // Each relay bounds its calls in flight.
+  bool IsServerBusy() override { return false; }  // HandleCall sheds only plays.
   Duration GetAge() override { return std::max<Duration>(ReadClock() - arrival_time_, 0s); }
   Duration GetRoundTrip() override { return round_trip_; }
   void IssueTicket(uint64_t /*holder*/) override {}
@@ -64,6 +69,11 @@ bool IsViewerRoute(const HttpRouter::Route& route) {
   return std::ranges::any_of(kViewerRoutes, [&](const ViewerRoute& viewer_route) {
     return viewer_route.method == route.method && viewer_route.pattern == route.pattern;
   });
+}
+
+bool IsPlay(const HttpRequest& request) {
+  const std::string_view target = request.target;
+  return request.method == "POST" && target.substr(0, target.find('?')) == "/v1/streams";
 }
 
 // The log omits the target, which may hold a credential.
@@ -89,8 +99,14 @@ Task<> HandleCall(std::shared_ptr<Session> session, pb::RelayedCall call, Instan
     session->awaited_ids.erase(id);
     co_return;
   }
-  session->awaited_ids.insert(id);
   RelayedRequest request(*session, std::move(call));
+  // The windows of all relays hold more plays than this thread answers within a client's timeout.
+  if (ReadClock() - receive_time > kMaxPlayQueueTime && IsPlay(request)) {
+    const pb::RelayedResponse refusal =
+        EncodeRelayedResponse(id, EncodeProblem(MakeBusyServerProblem()));
+    co_return session->connection->Send(refusal.SerializeAsString());
+  }
+  session->awaited_ids.insert(id);
   HttpResponse response = co_await CallHandler(session->router, request);
   if (session->awaited_ids.erase(id) == 0) co_return;
   if (response.body.size() > kMaxResponseBodySize) {
