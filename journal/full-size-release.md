@@ -41,7 +41,7 @@ and the three slowest relays shared another host.
 | Fault | H, one shard | J, five shards |
 |---|---|---|
 | One relay | No stall. The run's longest failover took 1.2 s | 1,443 viewers stalled, and the longest failover took 9.8 s. A load process was 0.56 s late then; the cause is not traced |
-| The leader | No stall, and one refusal. No play was admitted for 1.0 s | One refusal. 3,071 plays were queued in the 10 s before it, and then admitted |
+| The leader | No stall, and one refusal. No play was admitted for 1.0 s | One refusal. 3,071 plays were queued in the 10 s before it; nearly all were admitted later |
 | An origin's link | Its limit came 0.4 s after the drop was ordered, was 1% high and then 2% low, and never rose falsely. 173 viewers stalled in those 10 s | 10 stalled |
 | A site's link | 19 s later its limit was 3,737 Mb/s behind a shaper of 3,750. The log of its detection was not kept. Two relays had false limits for 6 s. 217 viewers stalled until the end | 5 stalled |
 | None, when the origins fill at 220 to 240 s | No refusal | The queued plays above |
