@@ -78,20 +78,62 @@ None of these runs had a stall. A refused viewer now gets its answer after up to
 | A flood of TLS plays lowers the number that play by up to a third | At 500 a second, handshakes take 0.5 cores of the viewers and most of the relays' 0.7, before any refusal is possible |
 | With `max_cpu_load = 1`, a ramp still stalls viewers | It now recovers within 15 s and then overshoots again, at about 5,500 viewers |
 
-## The collapse on 32 cores remains
+## The collapse on 32 cores
 
 `five_shards.toml` ran once at `a9c3c534`, on a host that stole 5 to 20% of the CPU time. After a burst of steal at 45 s, its 15,000 viewers fell to about 100 and stayed there for 55 s. At 97 s, 9% of the time was idle and 19% stolen.
 We had guessed that the delay lines saturate, but their threads were 22 to 50% busy. Over the whole run, the relays' HTTP threads took 4.1 cores, the controllers' 2.2, and the viewers' handshakes 2.5.
 
 Four cores do not reproduce it. With five shards, 25 relays and 70 plays a second, busy loops at nice -20 for 15 s left 70 of 2,261 viewers playing. 1,954 played 5 s later, and plays were timely after 35 s.
 
-The cause is not traced. From the code, two sources of handshakes have no backoff yet: a viewer without media sends a heartbeat to its last relay every 4 s, and attempts at controllers do not count as a call's one handshake.
-At 15,000 viewers, those heartbeats alone are 3,750 handshakes a second if none completes. They also keep the streams, so they were not changed without a reproduction.
+The next section's storm has the same signature. `five_shards.toml` has not run with its changes.
+
+## A storm that outlasts its cause
+
+On 48 machines, at `ca8a410e`, ten of a region's 30 relays were killed under 100,000 viewers, and 23,000 played 35 s later. With 20 plays a second, the viewers' handshakes took 10 cores, the relays' HTTP threads 7.1
+and the controllers' 4.7. The leader lost its lease. It released no stream for silence: the survivors' viewers gave up their connections themselves, about 3 s after a stall.
+
+It reproduces if the relays have their own, scarce CPU: 9 relays with TLS and `byte_scale` 1/128, of which 3 are killed at 22 s. Just before, `taskset` confines all relays to one core and the controllers to another.
+Each relay has 6 HTTP threads and one worker there, so this is harsher than a 4-core host. Traces of every 20th viewer showed three loops.
+
+| Loop | Before | Now |
+|---|---|---|
+| A viewer without a relay tries relays and controllers, five at a time, and sends a heartbeat every 4 s | 0.8 to 0.9 connections a second, measured | One in 17 s while relays shed them, and none at a controller |
+| A stalled viewer on a live connection asks about each silence, fails over at 1.2 s, and reports its stalls | From the code: up to 2 handshakes for a question, 5 for a failover, and a report in 5 s | At a busy relay, none until 8 s of silence. A report in 160 s |
+| A viewer 2.5 s behind its relay locates, which restarts the late relay's reads. From the second time on, a retry delay of 25 ms closed the connection that the locate should have used | A locate and a handshake about every 5 s | A locate in 20 s, on its connection |
+
+The handshakes also starved the workers, which got 0.13 cores of the one, against 0.63 for the HTTP threads. A relay now pauses its handshakes while a worker is over 150 ms late.
+
+Each row adds to the previous one, with 7,000 viewers, and is one run. The host had other load at a low priority. Connections are accepted ones a second, at 56 to 61 s.
+
+| Change | At relays | At controllers | Playing at 62 s |
+|---|---|---|---|
+| Before | 3,899 | 2,109 | 530 |
+| Backoff after a shed handshake, and rarer reports | 2,212 | 654 | 988 |
+| Also after a slow one, and 8 s of silence | 1,065 | 4 | 246 |
+| The relay's pause, and the locate without a delay | 361 | 2 | 2,399 |
+| The limit of 20 s | 47 | 1 | 5,707 |
+| **As released**, with two small corrections | 114 | 1 | 2,499 at 60 s, 61 at 65 s, 4,533 at 82 s |
+
+We first guessed that shed handshakes dominate. Most completed, after seconds, and were then discarded. The second and third rows relieve only the controllers; they did not restore playback.
+
+With 4,500 viewers, the former and the released build ran at the same time, on 5 cores each.
+
+| Build | Playing at 30 s | 35 s | 45 s | 62 s | Connections a second at relays, at 56 to 61 s | Stalls after 45 s |
+|---|---|---|---|---|---|---|
+| Before | 271 | 164 | 178 | 398 | 3,348 | 1,081 |
+| **Now** | 978 | 3,994 | 4,327 | 4,326 | 30 | 0 |
+
+| What remains | Measurement |
+|---|---|
+| The first 5 s are unchanged, because P5 needs a failover's five early attempts | 1,442 connections a second at relays and 757 at controllers, and most viewers stall |
+| 100,000 viewers whose handshakes are all shed still open about 5,900 connections a second, not a few hundred | From the unit test. A longer delay would outlast a parked stream's 2 minutes |
+| With 7,000 viewers, the workers stay saturated and viewers keep stalling | About 1,800 stalls a second at 80 s. We did not measure whether one core carries that many without a failure |
 
 ## Not built
 
 | Option | Why |
 |---|---|
+| A backoff after timeouts | Paused relays cause them too, and P4 allows only 5 s after a shortage ends |
 | Deferrable handshakes on threads with a low priority, which the CPU load would not count | It would recover part of that third. Any other busy program on a relay's host would then delay all plays |
 | A longer silence timeout while the backup relay is slow too | A sixth of the stalls had a timeout, and the extension would use P5's whole margin |
 | A `102 Processing` while a call waits for a live leader | It helps only after the handshake, where a locate now hedges late anyway. Plays would gain |
