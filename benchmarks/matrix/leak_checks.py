@@ -43,8 +43,8 @@ def select_third(samples: list[Sample], key: str, third: int, duration_s: int) -
 def fit_warmup_curve(samples: list[Sample], role: str, duration_s: int) -> Callable[[float], float]:
     """Returns the resident memory of a role's node 0 by its age, constant after the first third.
 
-    That node never restarts. The rate at which it still grows afterwards is subtracted, so that a
-    leak of the whole role does not count as warm-up.
+    That node restarts only as a leader. The rate at which it still grows afterwards is subtracted,
+    so that a leak of the whole role does not count as warm-up.
     """
     key, age_key = f"{role}-0/memory_mib", f"{role}-0/age_s"
     first, middle, last = (select_third(samples, key, third, duration_s) for third in range(3))
@@ -57,7 +57,7 @@ def fit_warmup_curve(samples: list[Sample], role: str, duration_s: int) -> Calla
 
     def compute_size_mib(age_s: float) -> float:
         center_s = min(curve, key=lambda other_s: abs(other_s - min(age_s, first[-1][age_key])))
-        radius_s = min(WARMUP_SMOOTHING_S, center_s - first[0][age_key])
+        radius_s = min(WARMUP_SMOOTHING_S, center_s - min(curve))
         return median(curve[other_s] for other_s in curve if abs(other_s - center_s) <= radius_s)
     return compute_size_mib
 
