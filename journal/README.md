@@ -199,6 +199,8 @@ so [the manual](../README.md#documentation) holds where they differ. [`bugs/`](b
 
 These record measurements of one commit, and decide nothing by themselves.
 
+- [A million viewers at 5 Mb/s](next-target.md)
+- [The full size at the release](full-size-release.md)
 - [The full size on starved hosts, and through failures of groups](full-size-with-failures.md)
 - [The default measurement on separate machines](full-size-with-media.md)
 - [Where the time goes at the full size](full-size.md)

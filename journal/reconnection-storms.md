@@ -138,3 +138,7 @@ With 4,500 viewers, the former and the released build ran at the same time, on 5
 | A longer silence timeout while the backup relay is slow too | A sixth of the stalls had a timeout, and the extension would use P5's whole margin |
 | A `102 Processing` while a call waits for a live leader | It helps only after the handshake, where a locate now hedges late anyway. Plays would gain |
 | Resumption at relays; one certificate verification for each relay | A viewer rarely connects to one relay twice now. A cache in the load generator would save what real devices pay |
+
+## On separate machines
+
+With all of these changes, [the full size](full-size-release.md#groups-of-failures) recovers from the loss of ten relays within 25 s. [A million viewers](next-target.md) on saturated hosts do not.

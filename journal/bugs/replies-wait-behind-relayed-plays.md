@@ -20,5 +20,6 @@
 | None, and 120,000 plays within 1 s | 15,885; 21,135 | 2.0 to 2.7 s | 20,806 | 1.6 s |
 
 - **Test:** `RelayedCallServerTest.ShedsOnlyThePlaysThatWaitedInItsQueue`.
-- **Open:** The fix has not run on separate machines. Why the threads were slow there is unmeasured. They read and verify each of
+- **On separate machines:** 95% of the burst then played [after 11 s instead of 38](../full-size-release.md), on other hosts.
+- **Open:** Why the threads were slow there is unmeasured. They read and verify each of
   the 60,000 titles at its first play, and waited 0.6 cores for CPU time. Other calls than plays are not shed in this queue.
