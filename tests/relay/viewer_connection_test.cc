@@ -102,6 +102,18 @@ TEST_F(ViewerConnectionTest, TheLastChunkSharesASegmentWithTheLastBytes) {
   EXPECT_EQ(ReadUntilAcknowledged(), "");
 }
 
+TEST_F(ViewerConnectionTest, TheHeaderPrecedesAResetBeforeTheFirstWrite) {
+  connection_->BeginResponse({}, "relay-0");
+  connection_.reset();
+  std::string input(1 << 16, '\0');
+  IoResult result;
+  while ((result = viewer_.Read(input)).status == IoStatus::kWantRead) {
+    std::this_thread::sleep_for(1ms);
+  }
+  input.resize(result.size);
+  EXPECT_TRUE(input.starts_with("HTTP/1.1 200 ") && input.ends_with("\r\n\r\n")) << input;
+}
+
 TEST_F(ViewerConnectionTest, ContinuesPastTheEndOfAPartlyWrittenChunk) {
   StreamBuffer buffer(allocator_);
   const BufferRange chunk{&buffer, 0_B, buffer.Extend(20_KiB)};

@@ -65,6 +65,8 @@ ViewerConnection::ViewerConnection(StreamSocket socket, const Options& options, 
 }
 
 ViewerConnection::~ViewerConnection() {
+  // An accepted request gets its header, which can hold a play's reply, even before a reset.
+  if (is_header_deferred_) WritePendingOutput();
   if (options_.loan) options_.loan->ended.Notify();
 }
 

@@ -48,7 +48,7 @@ class ViewerConnection {
   const std::string& peer_ip() const { return options_.peer_ip; }
 
   void RefuseRequest(MediaRefusal refusal, std::string_view relay);
-  // The header leaves with the next write, or with WritePendingOutput.
+  // The header leaves with the next write, with WritePendingOutput, or at the destruction.
   void BeginResponse(MediaResponse response, std::string_view relay);
   // Returns the size accepted. A failed connection accepts nothing, and its poller reports it.
   // Once the last range is accepted, it calls EndBody.
