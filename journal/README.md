@@ -199,6 +199,7 @@ so [the manual](../README.md#documentation) holds where they differ. [`bugs/`](b
 
 These record measurements of one commit, and decide nothing by themselves.
 
+- [The checks after the last change of 0.4.0](final-checks-0.4.0.md)
 - [A million viewers at 5 Mb/s](next-target.md)
 - [The full size at the release](full-size-release.md)
 - [The full size on starved hosts, and through failures of groups](full-size-with-failures.md)
