@@ -223,3 +223,4 @@ These record measurements of one commit, and decide nothing by themselves.
 - [Relaxed tests and checks of 0.4.0](relaxed-tests-0.4.0.md)
 - [Do the regression tests fail on 0.1.1?](regression-tests-0.1.1.md)
 - [The release check of 0.4.0](release-check-0.4.0.md)
+- [The final measurements of 0.4.0 on one machine](final-measurements-0.4.0.md)
