@@ -83,7 +83,7 @@ Without TLS, against the baseline, whose testbed has none. This host's steal was
 | `1b69ea8` | 0.2 | 5,234 | 806; 817 | 806; 813 | 5.4; 12.2 | 2.70; 1.04; 0.13 |
 | `24f63f10` | 8.9 | 5,241 | 22; 80 | 20; 109 | 9.9; **64.8** | 3.77; 1.65; 0.38 |
 
-The decision p99 is a regression against 0.3.0, and its cause is not traced. In the last series, the time is between the connection and the decision, not in connecting.
+The decision p99 is a regression against 0.3.0. In one pair of 40 s runs without TLS, it was 30 ms by default and 15 ms with `measure_capacity = false`; the mechanism is not traced. In the last series, the time is between the connection and the decision, not in connecting.
 In its two runs with less steal, that p99 rises with the viewers, from 13–15 ms in the first 2 s to 64–76 ms at the end of the ramp.
 
 ## The control plane
@@ -126,7 +126,15 @@ The two highest steps admit 67% and 83% of the peak (target 90%).
 In the five-shard run, the startup p50 rises from 123 to 173 ms in the 15 s before [the collapse](reconnection-storms.md#the-collapse-on-32-cores), but only one play is refused with `no_cpu_time`. Admission therefore does not close in time.
 The run ends 15 s after the first stall, so it does not show whether the clients' backoff ends the storm later.
 
-The dead region's own viewers stall until its relays return, which counts as 6,457 and 42,871 violations. Earlier runs, without capacity measurement, had 26 and 39 ms over the run, and 233 and 550 ms in the first 5 s. The difference is not traced.
+The dead region's own viewers stall until its relays return, which counts as 6,457 and 42,871 violations. Earlier runs, without capacity measurement, had 26 and 39 ms over the run, and 233 and 550 ms in the first 5 s.
+
+Capacity measurement makes that difference. The first 40 s of `dead_region` ran once with each setting, side by side on 16 cores each, of which 13 were idle. The wait lies between the connection and the decision;
+presumably those plays wait for a proof, but that is not traced.
+
+| The healthy region's wait p99, ms | Before | The outage's first 5 s | Its next 10 s |
+|---|---|---|---|
+| Default | 13 | 610 | 323 |
+| `measure_capacity = false` | 13 | 135 | 38 |
 
 ## Other runs
 
@@ -134,5 +142,6 @@ The dead region's own viewers stall until its relays return, which counts as 6,4
 |---|---|---|
 | `hd_relay_cpu` | `048c5da5`; 0.01 | All 3,300 are admitted, and at least 3,258 are at the top rendition; no violation. The relay takes **3.64** cores (target 3), of which its workers take 3.59. The origins take 2.64. The decision p99 is 8.7 s |
 | `startup` | `24f63f10`; 0.12 | No violation. p50; p99 in ms: startup **203; 387** (target 150; 300), seek 100; 286 (120; 300), decision 99; **166** (125). At the median, connecting takes 45 ms and the decision 52 ms |
+| `half_of_relays_fail`, 65 s | `a9c3c534`; 5 | The longest failover takes 2.3 s, and no limit changes. **Four** viewers stall, from 1.5 s after the kill |
 
 `half_full` was not repeated.
