@@ -1,7 +1,7 @@
 # The independent check of 0.4.0
 
 A model tester that wrote none of the product recorded what its own clients sent and got while real processes failed, and checked that record against the documents.
-The scripts are outside the repository, in `../shared/finds/promises/`. `../shared/finds/run_finds '^promises/'` repeats them; two need a build of `54a7374` in `WAVELENGTH_030_BUILD`.
+The scripts are not in the repository. Two of them need a build of `54a7374`.
 
 ## Method
 
